@@ -41,8 +41,6 @@ import java.util.function.Supplier;
 /** Runs a cluster without faults and load until it has reached the recomputed state. */
 final class Convergence {
   private static final long STEP_TIMEOUT_NANOS = 90 * SECOND;
-  // An evicted fact is retried every 30 s, and then repeats the runs of its evicted inputs.
-  private static final long SMALL_HEAP_STEP_TIMEOUT_NANOS = 900 * SECOND;
   private static final long POLL_NANOS = 30 * MILLISECOND;
 
   private final SimulatedCluster cluster;
@@ -185,11 +183,9 @@ final class Convergence {
 
   void waitUntilEmpty(Invariant invariant, String problem, Supplier<List<?>> finder) {
     long startNanos = scheduler.getTimeNanos();
-    long timeoutNanos =
-        cluster.getMemoryLimits().isEmpty() ? STEP_TIMEOUT_NANOS : SMALL_HEAP_STEP_TIMEOUT_NANOS;
     for (List<?> found = finder.get(); !found.isEmpty(); found = finder.get()) {
       long elapsedNanos = scheduler.getTimeNanos() - startNanos;
-      if (elapsedNanos > timeoutNanos) {
+      if (elapsedNanos > STEP_TIMEOUT_NANOS) {
         traceExplanations();
         throw invariant.createStall(
             problem + ": " + found.size() + ", among them " + found.stream().limit(20).toList());
@@ -266,12 +262,7 @@ final class Convergence {
           (key, result) -> {
             mismatches.remove(key + suffix);
             FactStatus status = expected.getExpectedStatus(key);
-            // A FAILED fact is STALE after the eviction of its task.
-            boolean mayBeEvicted =
-                !cluster.getMemoryLimits().isEmpty()
-                    && status == FactStatus.FACT_STATUS_FAILED
-                    && result.getStatus() == FactStatus.FACT_STATUS_STALE;
-            if (result.getStatus() != status && !mayBeEvicted) {
+            if (result.getStatus() != status) {
               mismatches.add(key + suffix + " is " + result.getStatus() + ", expected " + status);
             }
           });

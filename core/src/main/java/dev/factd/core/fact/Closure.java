@@ -1,5 +1,7 @@
 package dev.factd.core.fact;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.KeyHash;
@@ -14,6 +16,7 @@ public final class Closure {
   public static final Closure EMPTY = new Closure(new byte[] {0, 0}, 0);
 
   private final byte[] bytes;
+  private final int offset;
   private final int entryCount;
   private final int segmentCount;
   private final int hashesOffset;
@@ -21,9 +24,29 @@ public final class Closure {
   public Closure(byte[] bytes, int offset) {
     ByteReader reader = new ByteReader(bytes, offset);
     this.bytes = bytes;
+    this.offset = offset;
     this.entryCount = reader.readInt();
     this.segmentCount = reader.readInt();
     this.hashesOffset = reader.getPosition();
+  }
+
+  /** An empty {@code encoding} is the empty closure. */
+  public static Closure of(ByteString encoding) {
+    return encoding.isEmpty() ? EMPTY : new Closure(encoding.toByteArray(), 0);
+  }
+
+  public ByteString toByteString() {
+    ByteReader reader = readVersions();
+    for (int index = 0; index < entryCount; index++) {
+      reader.readVarint();
+    }
+    return isEmpty()
+        ? ByteString.EMPTY
+        : UnsafeByteOperations.unsafeWrap(bytes, offset, reader.getPosition() - offset);
+  }
+
+  public boolean isEmpty() {
+    return entryCount + segmentCount == 0;
   }
 
   public int getEntryCount() {

@@ -9,7 +9,7 @@ import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.FactAnnotations;
-import dev.factd.core.wire.FactAnnotations.RunKeys;
+import dev.factd.core.wire.RunOutcome;
 import dev.factd.protocol.Definition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -115,8 +115,8 @@ public final class FactRecord {
   FactRecord withoutFailedRun() {
     return withAnnotations(
         getAnnotations().toBuilder()
-            .setRunKeys(RunKeys.getDefaultInstance())
-            .clearSettledRevision()
+            .clearRunKeys()
+            .setOutcome(RunOutcome.getDefaultInstance())
             .build());
   }
 

@@ -9,6 +9,7 @@ import dev.factd.core.api.NoticeLog;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.table.RecordTable;
+import dev.factd.core.wire.RunOutcome;
 import dev.factd.protocol.ShardMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -183,7 +184,7 @@ public final class FactStore {
       releaseSegments(hash);
       FactRecord record =
           new FactRecord(hash, Arrays.copyOfRange(source, offset, offset + length), dictionary);
-      segments.addReferences(record.getListedClosure(), 1);
+      addSegmentReferences(record, 1);
     }
     facts.put(hash, source, offset, length);
   }
@@ -201,7 +202,16 @@ public final class FactStore {
   private void releaseSegments(long hash) {
     FactRecord previous = segments.hasReferences() ? getCopy(hash) : null;
     if (previous != null) {
-      segments.addReferences(previous.getListedClosure(), -1);
+      addSegmentReferences(previous, -1);
+    }
+  }
+
+  private void addSegmentReferences(FactRecord record, int delta) {
+    segments.addReferences(record.getListedClosure(), delta);
+    if (record.hasStaleMark()) {
+      RunOutcome outcome = record.getAnnotations().getOutcome();
+      segments.addReferences(RunOutcomes.getReads(outcome), delta);
+      segments.addReferences(RunOutcomes.getRunClosure(outcome), delta);
     }
   }
 

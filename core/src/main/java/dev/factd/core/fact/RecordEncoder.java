@@ -61,7 +61,9 @@ public final class RecordEncoder {
     writer.writeRaw(bytes, record.commitOffset, bytes.length - record.commitOffset);
     FactRecord redefined = takeRecord(record.getHash());
     // The new definition has had no run.
-    return record.isWithdrawn() ? redefined.withoutFailedRun() : redefined;
+    return record.isWithdrawn() || record.getAnnotations().hasOutcome()
+        ? redefined.withoutFailedRun()
+        : redefined;
   }
 
   public FactRecord commit(FactRecord record, Commit commit) {

@@ -182,6 +182,17 @@ public final class SegmentStore {
     return visitSegments(closure, this::get, shouldVisit, visitor);
   }
 
+  /** Whether the closure or one of its segments has an entry for {@code hash}. */
+  public boolean containsEntry(Closure closure, long hash) {
+    boolean[] isFound = {closure.findEntry(hash) >= 0};
+    LongOpenHashSet visitedIds = new LongOpenHashSet();
+    visitSegments(
+        closure,
+        segmentId -> !isFound[0] && visitedIds.add(segmentId),
+        (_, encoding) -> isFound[0] = new Closure(encoding, 0).findEntry(hash) >= 0);
+    return isFound[0];
+  }
+
   /** Finds the encoding of a segment. */
   public interface Source {
     byte @Nullable [] findSegment(long segmentId);

@@ -12,7 +12,6 @@ import java.util.function.LongPredicate;
  */
 final class DependencyMatcher {
   private final RepairView repairs;
-  private final LongPredicate isKeyHash;
   private final ClosureMatcher commitMatcher;
   private final ClosureMatcher runMatcher;
   private final ClosureBuilder builder = new ClosureBuilder();
@@ -24,7 +23,6 @@ final class DependencyMatcher {
       LongPredicate isKeyHash,
       ClosureMatcher.EntryPredicate commitPredicate) {
     this.repairs = repairs;
-    this.isKeyHash = isKeyHash;
     commitMatcher = new ClosureMatcher(segments, commitPredicate);
     runMatcher = new ClosureMatcher(segments, (hash, _) -> isKeyHash.test(hash));
   }
@@ -48,14 +46,6 @@ final class DependencyMatcher {
 
   private Dependence matchRuns(FactRecord record) {
     RunReads reads = repairs.getRunReads(record);
-    if (reads.requiredInputs().longStream().anyMatch(isKeyHash)
-        || reads.getLoggedKeyHashes(record).stream().anyMatch(isKeyHash::test)
-        || reads.streamInheritedKeyHashes().anyMatch(isKeyHash::test)) {
-      return Dependence.DEPENDENT;
-    }
-    return reads
-        .computeUnlistedDependence()
-        .or(runMatcher.matchClosure(reads.settledClosure()))
-        .or(runMatcher.matchClosure(reads.laterClosure()));
+    return reads.unlistedDependence().or(runMatcher.matchClosure(reads.closure()));
   }
 }

@@ -18,7 +18,6 @@ import dev.factd.protocol.RepairState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -57,12 +56,12 @@ final class FactLister {
     }
     // While the leader builds its reverse index, every record is a candidate.
     long pageEnd =
-        keyHash != 0 && hasAllTasks(0)
+        keyHash != 0 && repairs.hasProcessedRevision(0) && !repairs.hasUnloggedRuns()
             ? collectDependents(keyHash, request.getCursor(), hashes)
             : store.getTable().collectPage(request.getCursor(), CANDIDATE_COUNT, hashes);
     if (!matchesStatus(request, FactStatus.FACT_STATUS_VALID)
-        && hasAllTasks(evidence.getRevision())) {
-      if (!repairs.hasRepairs() && log.getPendingCount() == 0) {
+        && repairs.hasProcessedRevision(evidence.getRevision())) {
+      if (repairs.getRepairCount() == 0 && log.getPendingCount() == 0) {
         return ListFactsResponse.getDefaultInstance();
       }
       // A repair ends when its commit is written, but the fact is STALE until that has applied.
@@ -89,10 +88,6 @@ final class FactLister {
         .build();
   }
 
-  private boolean hasAllTasks(long revision) {
-    return repairs.hasProcessedRevision(revision) && !repairs.hasSkippedFacts();
-  }
-
   private static boolean matchesNames(ListFactsRequest request, FactRecord record) {
     return record.getKeyText().startsWith(request.getPrefix())
         && (request.getFunction().isEmpty() || request.getFunction().equals(record.getFunction()));
@@ -105,10 +100,6 @@ final class FactLister {
     if (latest != null && !record.hasValue()) {
       // The pending write has ended the task, and with it the record of its runs.
       dependence = dependence.or(matcher.matchFact(latest));
-    }
-    if (dependence == Dependence.UNLOGGED
-        && Objects.requireNonNullElse(latest, record).getAnnotations().getMayInheritKeys()) {
-      return Dependence.UNKNOWN;
     }
     return dependence == Dependence.UNLOGGED
             || (dependence == Dependence.UNKNOWN && record.hasValue())

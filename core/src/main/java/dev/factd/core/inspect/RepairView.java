@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What inspection needs from a shard leader's repair engine. Runs on the shard loop. */
@@ -39,33 +38,16 @@ public interface RepairView {
    */
   boolean hasProcessedRevision(long revision);
 
-  /**
-   * Whether the node's limit has left stale facts without a task. Only {@link #findRepair} and
-   * {@link #getRunReads} cover those, so the caller must scan the shard's table for them.
-   */
-  boolean hasSkippedFacts();
+  /** Whether facts that {@link #copyRunHashes} omits may have had runs under an earlier leader. */
+  boolean hasUnloggedRuns();
 
   /** Returns the answer to a lookup of an applied record that has no pending write. */
   LookupResult.Builder describeFact(@Nullable FactRecord record);
 
-  /**
-   * Returns null if the fact has no repair. That costs one probe unless {@link #hasSkippedFacts}.
-   */
+  /** Returns null if the fact has no repair. */
   @Nullable Repair findRepair(long factHash);
 
-  boolean hasRepairs();
-
-  /**
-   * Returns the revision of the last commit of a fact of any shard, if a local replica has the
-   * fact.
-   */
-  OptionalLong findValidatedRevision(long factHash);
-
-  /** Whether this node has a replica of every shard. */
-  boolean hasAllReplicas();
-
-  /** Returns the last fact version of each local replica, by shard. */
-  Map<Integer, Long> getReplicaVersions();
+  int getRepairCount();
 
   /**
    * If the fact's task waits for an input, returns that input's shard with the fact version through
@@ -79,7 +61,7 @@ public interface RepairView {
   /** Returns what the runs of a fact without a value have read, including one that is under way. */
   RunReads getRunReads(FactRecord record);
 
-  /** Returns the hashes of the facts that may have {@link #getRunReads reads}, with duplicates. */
+  /** Returns the hashes of the facts whose {@link #getRunReads reads} the index may lack. */
   LongArrayList copyRunHashes();
 
   /**

@@ -6,7 +6,6 @@ import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.TermLoop;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.KeyHash;
-import dev.factd.core.wire.FactAnnotations;
 import dev.factd.core.wire.ProgressQuery;
 import dev.factd.core.wire.ShardProgress;
 import dev.factd.protocol.RepairProgress;
@@ -21,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +38,8 @@ final class WriteProgress {
   // For each candidate, the least time between two passes. It is about 20 times a candidate's cost.
   private static final long PASS_INTERVAL_NANOS = 2_000;
 
-  // A wait polls more often than this, so a longer pause separates two waits for one write.
-  private static final long WAIT_SEPARATION_NANOS = TimeUnit.SECONDS.toNanos(1);
+  // With more candidates than this, a pass scans the table instead of copying their hashes.
+  private static final int MAX_COPIED_COUNT = 1 << 18;
   private static final long NO_CURSOR = -1;
   private static final ShardProgress SCANNING =
       ShardProgress.newBuilder()
@@ -71,13 +69,15 @@ final class WriteProgress {
   private Pass pass = new Pass();
   private Pass previousPass = new Pass();
   // The next page of a scan of the whole table, which replaces the other sources of candidates
-  // while stale facts lack a task. A pass continues it up to EXACT_COUNT stale dependents.
+  // if they are too many. A pass continues it up to EXACT_COUNT stale dependents.
   private long scanCursor = NO_CURSOR;
   private boolean hasScanReservation;
   private boolean isPassUnfinished;
   private boolean hasCandidates;
+  private boolean hasManyDependents;
   // The number of candidates that were last dropped.
   private long droppedCount;
+  private long foundTagCount;
   private int undeterminedCount;
   private long passIntervalNanos;
   // Not empty while a step is queued.
@@ -88,20 +88,15 @@ final class WriteProgress {
   // The fields of ShardProgress with these names, after the last pass.
   private long changedVersion;
   private Map<Integer, Long> inputVersions = Map.of();
-  private long replyNanos;
-  // The revision of the evidence table when the present wait began.
-  private long startRevision;
 
   /** The candidates that a pass has kept. */
   private static final class Pass {
     final LongArrayList remainingHashes = new LongArrayList();
-    // Omits the facts whose tasks were evicted, since no limit bounds their number.
     final LongSet failedHashes = new LongOpenHashSet();
     int failedCount;
     // Facts that may be dependents, and are FAILED or blocked. They count once they move on.
     int undeterminedCount;
     final Map<Integer, Long> inputVersions = new HashMap<>();
-    boolean hasReplicaVersions;
 
     void addInputVersions(Map<Integer, Long> versions) {
       versions.forEach((shard, version) -> inputVersions.merge(shard, version, Math::min));
@@ -166,6 +161,7 @@ final class WriteProgress {
     uncheckedHashes = new LongArrayList();
     unvisitedTags = new IntArrayList();
     unvisitedKeyHashes.clear();
+    foundTagCount = 0;
     visitedTags.clear();
     visitedTags.trim();
     unindexedHashes.clear();
@@ -174,14 +170,6 @@ final class WriteProgress {
 
   /** {@code callback} does not run if the term ends first. */
   void readProgress(Consumer<ShardProgress> callback) {
-    long now = loop.getNanoTime();
-    if (startRevision == 0
-        || (!isRunning()
-            && pass.getStaleCount() == 0
-            && now - replyNanos > WAIT_SEPARATION_NANOS)) {
-      startRevision = evidence.getRevision();
-    }
-    replyNanos = now;
     if (!callbacks.isEmpty()) {
       callbacks.add(callback);
     } else if (!repairs.hasProcessedRevision(revision)) {
@@ -213,15 +201,15 @@ final class WriteProgress {
       return;
     }
     hasCandidates = true;
-    if (repairs.hasSkippedFacts()) {
+    boolean usesIndex = keys.areIndexed() && !repairs.hasUnloggedRuns() && !hasManyDependents;
+    if (!usesIndex && repairs.getRepairCount() > MAX_COPIED_COUNT) {
       scanCursor = 0;
       return;
     }
-    if (keys.areIndexed()) {
+    if (usesIndex) {
       unvisitedKeyHashes.addAll(query.getKeyHashesList());
     }
-    unindexedHashes.addAll(
-        keys.areIndexed() ? repairs.copyRunHashes() : repairs.copyRepairHashes());
+    unindexedHashes.addAll(usesIndex ? repairs.copyRunHashes() : repairs.copyRepairHashes());
     unvisitedKeyHashes
         .longStream()
         .filter(hash -> KeyHash.getKind(hash) == KeyHash.FACT)
@@ -246,6 +234,13 @@ final class WriteProgress {
         return;
       } else if (repairs.hasProcessedRevision(0)) {
         unvisitedTags = repairs.findDependentTags(unvisitedKeyHashes.popLong());
+        foundTagCount += unvisitedTags.size();
+        if (foundTagCount > MAX_COPIED_COUNT) {
+          hasManyDependents = true;
+          dropCandidates();
+          runCallbacks(SCANNING);
+          return;
+        }
       } else {
         // A scan has cleared the index since the last step. A later call continues the pass.
         runCallbacks(SCANNING);
@@ -271,8 +266,7 @@ final class WriteProgress {
   }
 
   private void checkCandidate(long hash) {
-    RepairView.Repair present = repairs.findRepair(hash);
-    RepairView.Repair repair = present == null ? null : applyEvictedStatus(hash, present);
+    RepairView.Repair repair = repairs.findRepair(hash);
     Dependence dependence = repair == null ? Dependence.INDEPENDENT : matchCandidate(hash, repair);
     if (repair == null || dependence == Dependence.INDEPENDENT) {
       return;
@@ -280,48 +274,13 @@ final class WriteProgress {
     pass.remainingHashes.add(hash);
     if (dependence == Dependence.DEPENDENT && repair.failure() != null) {
       pass.failedCount++;
-      if (repair.equals(present)) {
+      if (pass.failedCount < MAX_COPIED_COUNT) {
         pass.failedHashes.add(hash);
       }
     } else if (dependence == Dependence.UNKNOWN && repair.isSettled()) {
       pass.undeterminedCount++;
       pass.addInputVersions(repairs.pollInputVersions(hash));
     }
-  }
-
-  /** A fact whose task was evicted counts as that task did, while the task's cause holds. */
-  private RepairView.Repair applyEvictedStatus(long hash, RepairView.Repair repair) {
-    if (repair.isSettled() || !repairs.hasSkippedFacts()) {
-      return repair;
-    }
-    FactRecord record = log.getLatest(hash);
-    if (record == null) {
-      return repair;
-    }
-    FactAnnotations annotations = record.getAnnotations();
-    if (!keys.isStillSettled(annotations, startRevision)) {
-      return repair;
-    }
-    // A FAILED dependent is counted, so it cannot make the wait succeed.
-    boolean needsUnrepairedInput =
-        annotations.getBlockerHash() != 0
-            || (annotations.getBlockedInputHash() != 0
-                && keys.matchUnrepairedFact(record) != Dependence.DEPENDENT);
-    if (needsUnrepairedInput && !isInputUnrepaired(annotations)) {
-      return repair;
-    }
-    String failure = annotations.getBlockerHash() == 0 ? "" : null;
-    return new RepairView.Repair(
-        repair.state(), repair.waitsFor(), repair.attemptCount(), failure, true);
-  }
-
-  private boolean isInputUnrepaired(FactAnnotations annotations) {
-    if (!pass.hasReplicaVersions) {
-      // Read before the replicas' records, which other threads write.
-      pass.addInputVersions(repairs.getReplicaVersions());
-      pass.hasReplicaVersions = true;
-    }
-    return keys.isInputUnrepaired(annotations);
   }
 
   private Dependence matchCandidate(long hash, RepairView.Repair repair) {
@@ -369,7 +328,6 @@ final class WriteProgress {
   private void runCallbacks(ShardProgress reply) {
     List<Consumer<ShardProgress>> waiting = List.copyOf(callbacks);
     callbacks.clear();
-    replyNanos = loop.getNanoTime();
     waiting.forEach(callback -> callback.accept(reply));
   }
 

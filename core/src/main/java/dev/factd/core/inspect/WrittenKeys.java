@@ -7,7 +7,6 @@ import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.KeyHash;
-import dev.factd.core.wire.FactAnnotations;
 import dev.factd.core.wire.ProgressQuery;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -18,7 +17,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  */
 final class WrittenKeys {
   private final EvidenceTable evidence;
-  private final RepairView repairs;
   private final long revision;
   private final boolean areUnknown;
   private final LongSet hashes;
@@ -29,7 +27,6 @@ final class WrittenKeys {
   WrittenKeys(
       ProgressQuery query, EvidenceTable evidence, SegmentStore segments, RepairView repairs) {
     this.evidence = evidence;
-    this.repairs = repairs;
     revision = query.getRevision();
     areUnknown = query.getAreKeysUnknown();
     hashes = new LongOpenHashSet(query.getKeyHashesList());
@@ -68,54 +65,6 @@ final class WrittenKeys {
       return record.hasStaleMark() ? Dependence.DEPENDENT : dependence;
     }
     return dependence.or(record.hasStaleMark() ? Dependence.UNKNOWN : Dependence.UNLOGGED);
-  }
-
-  /**
-   * Whether an evicted task had failed or was blocked after the write, and no key of its run has
-   * changed since. If those keys may be incomplete, it must have done so at {@code startRevision}
-   * or later.
-   */
-  boolean isStillSettled(FactAnnotations annotations, long startRevision) {
-    long settledRevision = annotations.getSettledRevision();
-    // A first definition has no revision of its own.
-    if (settledRevision == 0
-        || settledRevision < revision
-        || hashes.contains(annotations.getBlockerHash())) {
-      return false;
-    }
-    if (settledRevision < startRevision
-        && (!annotations.hasRunKeys() || annotations.getEvictingLeaderId() == 0)) {
-      return false;
-    }
-    // Most runs have keys without a row, such as the fact's own, so a sweep makes them unknown.
-    boolean mayLackTombstones =
-        settledRevision < startRevision && evidence.hasDroppedTombstonesAfter(settledRevision);
-    for (long hash : annotations.getRunKeys().getHashesList()) {
-      long version = evidence.getVersion(hash);
-      if (version == 0 ? mayLackTombstones : version > settledRevision) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /**
-   * Whether local replicas show no newer commit of the input that blocked or failed an evicted
-   * task. A worker, a retry or a first definition leads to such a commit without a revision.
-   */
-  boolean isInputUnrepaired(FactAnnotations annotations) {
-    long settledRevision = annotations.getSettledRevision();
-    // An undefined fact has no record. A blocked input without one has no local replica.
-    long blockerHash = annotations.getBlockerHash();
-    long inputHash = annotations.getBlockedInputHash();
-    // A hash does not determine the shard, so only all replicas show that an input is undefined.
-    long absentBlockerRevision = inputHash != 0 || repairs.hasAllReplicas() ? 0 : Long.MAX_VALUE;
-    return (inputHash == 0
-            || repairs.findValidatedRevision(inputHash).orElse(Long.MAX_VALUE) < settledRevision)
-        && (blockerHash == 0
-            || blockerHash == inputHash
-            || repairs.findValidatedRevision(blockerHash).orElse(absentBlockerRevision)
-                < settledRevision);
   }
 
   /** Without the write's keys, every key that has been written since counts. */

@@ -15,9 +15,6 @@ public final class HeapBudgets {
   /** A task that keeps an unsuccessful run takes up to 1.6 KiB, and counts as this many. */
   public static final int ATTEMPTED_TASK_WEIGHT = 6;
 
-  /** A changed key that has tasks takes about 0.7 KiB with its queue, and counts as this many. */
-  public static final int CAUSE_WEIGHT = 3;
-
   // An entry of the queue of tombstones has 16 bytes, and the queue doubles as it grows.
   private static final int HEAP_BYTES_PER_TOMBSTONE = 1024;
   private static final int HISTORY_DIVISOR = 6;
@@ -39,7 +36,6 @@ public final class HeapBudgets {
   private static final long MAX_RESULT_BYTES = 1L << 30;
   private static final int MAX_SMALL_BATCH_BYTES = 64 << 10;
 
-  private final AtomicLong taskCount = new AtomicLong();
   private final AtomicLong resultBytes = new AtomicLong();
   private volatile long heapBytes = Long.MAX_VALUE;
   private volatile int replicaCount = 1;
@@ -112,11 +108,6 @@ public final class HeapBudgets {
   /** Returns an equal share of {@link #getMaxTaskCount} among the node's replicas. */
   public long getTaskShare() {
     return getMaxTaskCount() / replicaCount;
-  }
-
-  /** Adds {@code delta} to the number of tasks of the node's leaders, and returns that number. */
-  public long addTaskCount(long delta) {
-    return delta == 0 ? taskCount.get() : taskCount.addAndGet(delta);
   }
 
   /**

@@ -8,8 +8,8 @@ import java.util.Locale;
 public enum MemoryLevel {
   /** New facts and keys, much longer evidence values, and moves that only balance the nodes. */
   NEW_DATA(75, 75),
-  /** The logged keys of a failed run. Unlike new data, they need no heap unless they are on it. */
-  RUN_KEYS(75, 75),
+  /** The outcome of a failed run. Unlike new data, it needs no heap unless it is on the heap. */
+  OUTCOME(75, 75),
   /** The rebuild of a replica, and a split. */
   REPLICA(85, 80),
   /** Longer values and results. */

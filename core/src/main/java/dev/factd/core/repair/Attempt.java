@@ -1,40 +1,35 @@
 package dev.factd.core.repair;
 
 import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.InputRef;
 import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.worker.Offer;
-import dev.factd.core.wire.ReadKeys;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the last unsuccessful run of a task read. Its outcome holds until the closure changes. */
 final class Attempt {
   Closure closure;
 
-  /** The keys of {@link #closure} that need postings, because the fact's commit lacks them. */
-  Closure indexedClosure = Closure.EMPTY;
+  /** The inputs that the run asked for at once, of which one was not VALID. */
+  List<InputRef> requestedInputs = List.of();
 
-  /** Input facts that the run asked for while they were not VALID. */
+  /** The hashes of the facts among them. */
   LongSet requiredInputs = LongSets.EMPTY_SET;
 
-  /** Whether the run asked for several inputs at once, of which only one blocks it at a time. */
-  boolean isBatchRead;
+  // InputMerger writes this group of fields.
+  LongSet validInputs = LongSets.EMPTY_SET;
+  Closure validInputClosure = Closure.EMPTY;
+  boolean hasMergedInputs;
 
-  /**
-   * The keys of {@link #closure}, the inputs of that read and the keys of the VALID ones, without
-   * their versions, or null while they are unknown. BlockedBatches writes it.
-   */
-  @Nullable Closure batchKeys;
+  /** The task's own superseded reads have returned around a cycle, so it does not pass them on. */
+  boolean withholdsInheritedReads;
 
-  /** The keys of the other inputs of that read. Empty while {@link #batchKeys} is null. */
-  ReadKeys blockedBatchKeys = ReadKeys.getDefaultInstance();
-
-  /** The inputs were left out of {@link #closure} for lack of memory. */
-  boolean areInputsOmitted;
-
-  /** The task limit has admitted a wait of the task with this attempt. TaskLimiter writes it. */
-  boolean hasWaited;
+  /** What the task has inherited comes from the log, and its input has not reported since. */
+  boolean isRestored;
 
   /** The runs that failed or lost their lease. */
   int count;
@@ -78,5 +73,18 @@ final class Attempt {
 
   Attempt(Closure closure) {
     this.closure = closure;
+  }
+
+  void setRequestedInputs(List<InputRef> inputs) {
+    requestedInputs = inputs;
+    requiredInputs =
+        inputs.isEmpty()
+            ? LongSets.EMPTY_SET
+            : LongOpenHashSet.toSet(
+                inputs.stream().filter(InputRef::isFact).mapToLong(InputRef::getHash));
+    validInputs = LongSets.EMPTY_SET;
+    validInputClosure = Closure.EMPTY;
+    withholdsInheritedReads = false;
+    isRestored = false;
   }
 }

@@ -25,6 +25,11 @@ final class CauseTable {
   /** A link takes under 50 bytes, but a report may visit all of them. */
   private static final int TASKS_PER_LINK = 4;
 
+  /** A cause takes about 1 KiB with its queue and its list of rows. */
+  private static final int TASKS_PER_CAUSE = 8;
+
+  private static final int MIN_CAUSE_LIMIT = 16;
+
   private final LeaderTerm term;
   private final LongSupplier taskShare;
   // In order of expiryNanos.
@@ -57,6 +62,26 @@ final class CauseTable {
     return cause;
   }
 
+  /** Like {@link #getCause}, for a stale fact. Beyond a limit, further keys share one cause. */
+  Cause selectCause(long keyHash) {
+    if (usedCauseCount >= Math.max(MIN_CAUSE_LIMIT, taskShare.getAsLong() / TASKS_PER_CAUSE)) {
+      Cause cause = causes.get(keyHash);
+      if (isKey(keyHash) && (cause == null || cause.taskCount == 0)) {
+        return getCause(StaleFinder.BULK_KEY);
+      }
+    }
+    return getCause(keyHash);
+  }
+
+  /**
+   * Notes that a repair of {@code cause} depends on a changed key, so that its next write is held.
+   */
+  void recordChange(long keyHash, Cause cause) {
+    if (isKey(keyHash)) {
+      linkCauses(getCause(keyHash), cause);
+    }
+  }
+
   static boolean isKey(long causeHash) {
     return KeyHash.getKind(causeHash) != KeyHash.SEGMENT;
   }
@@ -66,7 +91,7 @@ final class CauseTable {
     cause.taskCount += delta;
   }
 
-  /** Returns the number of causes that have a task. */
+  /** Returns the number of causes that have a stale fact. */
   int getUsedCauseCount() {
     return usedCauseCount;
   }

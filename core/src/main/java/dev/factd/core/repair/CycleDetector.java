@@ -6,6 +6,7 @@ import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.input.ShardChannels;
 import dev.factd.core.repair.input.ShardRouter;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.RowTable;
 import dev.factd.core.wire.CycleProbe;
 import dev.factd.core.wire.ShardMessageKind;
 import java.util.List;
@@ -33,21 +34,26 @@ final class CycleDetector {
   private final LeaderTerm term;
   private final TaskTable tasks;
   private final InputWaits waits;
+  private final ParkedFacts parkedFacts;
   private final ShardChannels channels;
   private final LongPredicate hasSubscribers;
   private final TaskTimers recentTimers;
   private final TaskTimers laterTimers;
   private int lastTimerId;
+  // The probes of the last page of parked facts that later ticks have yet to account for.
+  private int parkedProbeCount;
 
   CycleDetector(
       LeaderTerm term,
       ShardRouter router,
       TaskTable tasks,
       InputWaits waits,
+      ParkedFacts parkedFacts,
       LongPredicate hasSubscribers) {
     this.term = term;
     this.tasks = tasks;
     this.waits = waits;
+    this.parkedFacts = parkedFacts;
     this.channels = new ShardChannels(term, router, ShardMessageKind.SHARD_MESSAGE_KIND_PROBES);
     this.hasSubscribers = hasSubscribers;
     this.recentTimers = new TaskTimers(term.loop());
@@ -113,6 +119,9 @@ final class CycleDetector {
     List<String> path = probe.getPathList();
     long originHash = KeyHash.of(KeyHash.FACT, path.getFirst());
     Task task = tasks.get(KeyHash.of(KeyHash.FACT, path.getLast()));
+    if (task == null) {
+      receiveAtParkedFact(probe, originHash);
+    }
     if (task == null || task.state != Task.State.WAITING) {
       return;
     }
@@ -134,6 +143,43 @@ final class CycleDetector {
     }
   }
 
+  /** A parked fact whose own probe has returned gets a task, which then repeats the probe. */
+  private void receiveAtParkedFact(CycleProbe probe, long originHash) {
+    List<String> path = probe.getPathList();
+    long hash = KeyHash.of(KeyHash.FACT, path.getLast());
+    int row = parkedFacts.findParkedRow(hash);
+    if (row == RowTable.NO_ROW) {
+      return;
+    }
+    FactRecord record = Objects.requireNonNull(term.log().getLatest(hash));
+    if (hash == originHash) {
+      pinFact(row, record);
+    } else if ((hash > originHash
+            || path.indexOf(path.getLast()) < path.size() - 1
+            || forwardProbe(row, record, probe.toBuilder()))
+        && probe.getIsSecondLap()) {
+      parkedFacts.skipHint(row, record);
+    }
+  }
+
+  private void pinFact(int row, FactRecord record) {
+    parkedFacts
+        .resumeFact(row, record)
+        .getOrCreateHistory()
+        .pinUntil(term.loop().getNanoTime() + 3 * MAX_PROBE_NANOS);
+  }
+
+  private void probeParkedFact(long hash) {
+    if (hasSubscribers.test(hash)) {
+      parkedProbeCount++;
+      FactRecord record = Objects.requireNonNull(term.log().getLatest(hash));
+      forwardProbe(
+          parkedFacts.findParkedRow(hash),
+          record,
+          CycleProbe.newBuilder().addPath(record.getKeyText()));
+    }
+  }
+
   private void skipHint(Task task) {
     if (isBlockedByHint(task)) {
       waits.skipMissingInputs(task);
@@ -151,9 +197,27 @@ final class CycleDetector {
 
   private void forwardProbe(Task task, CycleProbe.Builder probe) {
     RequestedInput blocker = getBlocker(task);
-    probe.addPath(blocker.getRef().getKeyText());
-    probe.setHasHint(probe.getHasHint() || isBlockedByHint(task));
-    channels.getChannel(blocker.getShard()).getBuilder(32 * probe.getPathCount()).addProbes(probe);
+    sendProbe(
+        probe.addPath(blocker.getRef().getKeyText()), blocker.getShard(), isBlockedByHint(task));
+  }
+
+  /** Returns false after giving the fact a task, because its record does not name the input. */
+  private boolean forwardProbe(int row, FactRecord record, CycleProbe.Builder probe) {
+    List<String> inputKeys = parkedFacts.listInputKeys(row, record);
+    if (inputKeys.isEmpty()) {
+      pinFact(row, record);
+      return false;
+    }
+    sendProbe(
+        probe.addPath(inputKeys.getFirst()),
+        parkedFacts.getInputShard(row),
+        parkedFacts.waitsForHint(row));
+    return true;
+  }
+
+  private void sendProbe(CycleProbe.Builder probe, int shard, boolean isHint) {
+    probe.setHasHint(probe.getHasHint() || isHint);
+    channels.getChannel(shard).getBuilder(32 * probe.getPathCount()).addProbes(probe);
   }
 
   private boolean isBlockedByHint(Task task) {
@@ -169,5 +233,9 @@ final class CycleDetector {
   void tick(long now) {
     recentTimers.runDueActions(now, MAX_PROBES_PER_TICK);
     laterTimers.runDueActions(now, MAX_PROBES_PER_TICK);
+    parkedProbeCount = Math.max(0, parkedProbeCount - MAX_PROBES_PER_TICK);
+    if (parkedProbeCount == 0) {
+      parkedFacts.checkWaits(now, this::probeParkedFact);
+    }
   }
 }

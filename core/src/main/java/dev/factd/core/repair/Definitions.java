@@ -27,7 +27,7 @@ public final class Definitions {
   private final LeaderTerm term;
   private final ShardRouter router;
   private final TaskTable tasks;
-  private final TaskLimiter limiter;
+  private final StaleFacts staleFacts;
   private final LeaseTable leases;
   private final DependencyIndex index;
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
@@ -40,13 +40,13 @@ public final class Definitions {
       LeaderTerm term,
       ShardRouter router,
       TaskTable tasks,
-      TaskLimiter limiter,
+      StaleFacts staleFacts,
       LeaseTable leases,
       DependencyIndex index) {
     this.term = term;
     this.router = router;
     this.tasks = tasks;
-    this.limiter = limiter;
+    this.staleFacts = staleFacts;
     this.leases = leases;
     this.index = index;
   }
@@ -88,8 +88,7 @@ public final class Definitions {
         }
         FactRecord record = term.encoder().create(hash, definition, definitionRevision);
         replaceFact(hash, record, null);
-        // The limit of stale facts has admitted the request.
-        tasks.ensureTask(record, StaleFinder.DEFINITION_KEY);
+        staleFacts.checkFact(record, StaleFinder.DEFINITION_KEY);
         response.setCreatedCount(response.getCreatedCount() + 1);
       } else if (!existing.getDefinition().equals(withoutHints(definition))) {
         response.addConflictingKeys(definition.getKey());
@@ -181,12 +180,11 @@ public final class Definitions {
       return false;
     }
     FactRecord record = term.log().getLatest(hash);
-    Task task = tasks.get(hash);
     return row.isDeleted()
         || record == null
         || !record.hasValue()
         || record.getDefinitionRevision() < row.deletedRevision()
-        || (task != null && task.getFailure() != null);
+        || staleFacts.isFailed(hash);
   }
 
   private void applyRow(long hash, RootRecord row) {
@@ -217,7 +215,7 @@ public final class Definitions {
               ? term.encoder().create(hash, definition, row.valueVersion())
               : term.encoder().redefine(record, definition, row.valueVersion());
       replaceFact(hash, next, null);
-      limiter.checkFact(next, StaleFinder.DEFINITION_KEY);
+      staleFacts.checkFact(next, StaleFinder.DEFINITION_KEY);
     } else if (record != null) {
       deleteFact(record, row.valueVersion());
     }
@@ -244,6 +242,7 @@ public final class Definitions {
     if (task != null) {
       leases.cancelTask(task);
     }
+    staleFacts.removeRow(hash);
     term.log().writeFact(hash, record, notice);
   }
 }

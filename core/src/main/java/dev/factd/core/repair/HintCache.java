@@ -44,7 +44,6 @@ final class HintCache {
   void removeHints(Task task) {
     if (task.hints != null) {
       task.hints = null;
-      task.batchHints = null;
       totalBytes -= byteCounts.removeInt(task);
     }
   }

@@ -10,10 +10,13 @@ import dev.factd.core.repair.input.InputWait;
 import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
+import dev.factd.core.wire.InputStatus;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +35,12 @@ final class InputWaits {
   private static final long BLOCKED_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** The repair of a hint may hang. A run then shows whether the function still reads it. */
-  private static final long HINT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  static final long HINT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A timer keeps its task in memory until it is due, and most waits end within this time. */
   private static final long HINT_WATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final int MAX_MERGED_INPUTS_PER_TICK = 4096;
 
   private static final long REDEFINITION_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long FULL_LOG_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -54,22 +59,32 @@ final class InputWaits {
   private final TaskTimers timers;
   private final EvidenceTable evidence;
   private final Set<Task> tasksWithUndefinedInput = new HashSet<>();
-  private final BlockedBatches blockedBatches;
-  private final TaskLimiter limiter;
+  private final InputMerger merger;
+  private final OutcomeLog outcomes;
+  private final TaskWindow window;
+  // The blocked batch reads of which an input has changed. A merge reads all inputs of a batch.
+  private final SequencedSet<Task> changedBatches = new ReferenceLinkedOpenHashSet<>();
 
   InputWaits(
       LeaderTerm term,
       TaskTable tasks,
       InputSubscriber subscriber,
-      BlockedBatches blockedBatches,
-      TaskLimiter limiter) {
+      InputMerger merger,
+      OutcomeLog outcomes,
+      TaskWindow window) {
     this.log = term.log();
     this.evidence = term.evidence();
     this.timers = new TaskTimers(term.loop());
     this.tasks = tasks;
     this.subscriber = subscriber;
-    this.blockedBatches = blockedBatches;
-    this.limiter = limiter;
+    this.merger = merger;
+    this.outcomes = outcomes;
+    this.window = window;
+  }
+
+  /** See {@link TaskWindow#admitsWait}. */
+  boolean admitsWait(Task task) {
+    return window.admitsWait(task);
   }
 
   static boolean mayWait(Task task) {
@@ -77,14 +92,11 @@ final class InputWaits {
   }
 
   /**
-   * {@code isCertain} means that the function will read the only missing input. At the task limit,
-   * the task waits for only some of them, or ends.
+   * {@code isCertain} means that the function will read the only missing input. If the window is
+   * full, the task waits for only some of them.
    */
   void startWait(Task task, List<InputRef> missingInputs, boolean isCertain) {
-    int requestCount = Math.min(missingInputs.size(), limiter.admitWait(task));
-    if (requestCount == 0) {
-      return;
-    }
+    int requestCount = Math.min(missingInputs.size(), window.getMaxRequestCount());
     tasks.setState(task, Task.State.WAITING);
     task.isWaitPartial = requestCount < missingInputs.size();
     if (task.isWaitPartial) {
@@ -97,14 +109,18 @@ final class InputWaits {
     task.waitCount++;
     task.hasRecheckTimer = false;
 
+    boolean isRestored = task.attempt != null && task.attempt.isRestored;
+    boolean needsStatus = isRestored || window.isHalfFull();
     if (task.attempt != null) {
-      task.attempt.cycleFailure = null;
-      task.attempt.hasCycleFailureReturned = false;
+      if (!isRestored) {
+        task.attempt.cycleFailure = null;
+        task.attempt.hasCycleFailureReturned = false;
+      }
       missingInputs.sort(Comparator.comparing(input -> !task.requiresInput(input.getHash())));
     }
     missingInputs
         .subList(0, requestCount)
-        .forEach(input -> wait.addInput(input, task.readLevel, false));
+        .forEach(input -> wait.addInput(input, task.readLevel, needsStatus));
     advanceWait(task);
     task.isWaitCertain = isCertain;
     if (!isCertain) {
@@ -114,7 +130,9 @@ final class InputWaits {
 
   /** A key of the task's closure has changed, so it may no longer read the input that it awaits. */
   void recordChange(Task task) {
-    blockedBatches.recordChange(task);
+    if (task.inputWait != null && task.inputWait.hasBatchListener()) {
+      recordBatchChange(task);
+    }
     if (task.isWaitCertain) {
       task.isWaitCertain = false;
       startHintTimeout(task);
@@ -145,7 +163,35 @@ final class InputWaits {
 
   void tick(long now) {
     timers.runDueActions(now, Integer.MAX_VALUE);
-    blockedBatches.tick(this::advanceWait, this::skipMissingInputs);
+    int budget = MAX_MERGED_INPUTS_PER_TICK;
+    for (int count = changedBatches.size();
+        count > 0 && budget > 0 && !changedBatches.isEmpty();
+        count--) {
+      Task task = changedBatches.removeFirst();
+      budget -= Objects.requireNonNull(task.attempt).requestedInputs.size();
+      Objects.requireNonNull(task.inputWait).removeBatchListener();
+      advanceWait(task);
+    }
+  }
+
+  private void recordBatchChange(Task task) {
+    // An earlier listener of the same input may have ended the wait.
+    if (task.inputWait != null) {
+      changedBatches.add(task);
+      task.isWaitUnsettled = true;
+    }
+  }
+
+  /** The first missing input is blocked. A batch read is merged again only at a tick. */
+  private void mergeInputs(Task task, Attempt attempt, InputWait wait) {
+    if (!wait.hasBatchListener()) {
+      if (!merger.mergeInputs(task, attempt, wait)) {
+        recordBatchChange(task);
+      }
+      if (attempt.requestedInputs.size() > 1) {
+        wait.setBatchListener(() -> recordBatchChange(task));
+      }
+    }
   }
 
   /** Copies the status of the first input that the WAITING task lacks, or queues the task. */
@@ -154,15 +200,23 @@ final class InputWaits {
     RequestedInput blocker = wait.advance(input -> isNeeded(task, input));
     Attempt attempt = task.attempt;
     boolean isConfirmed = true;
-    if (attempt != null && !attempt.requiredInputs.isEmpty()) {
-      isConfirmed = inheritCause(task, attempt, blocker);
+    if (attempt != null && attempt.isRestored) {
+      attempt.isRestored =
+          blocker != null && blocker.getStatus() == InputStatus.INPUT_STATUS_UNKNOWN;
+    }
+    if (attempt != null && !attempt.requiredInputs.isEmpty() && !attempt.isRestored) {
       if (blocker != null && blocker.isBlocked()) {
+        mergeInputs(task, attempt, wait);
         if (log.isFull()) {
           scheduleRecheck(task, FULL_LOG_RECHECK_NANOS);
         }
-        tasks.recordBlockedRun(task, attempt, blocker);
+      }
+      isConfirmed = inheritCause(task, attempt, blocker);
+      if (attempt.failure != null || attempt.undefinedFactHash != 0) {
+        outcomes.tryLogOutcome(task);
       }
     }
+    task.isWaitUnsettled = !isConfirmed || task.hasRecheckTimer || changedBatches.contains(task);
     if (blocker != null) {
       tasks.setActive(task, !(blocker.isBlocked() && isConfirmed) && task.getFailure() == null);
       if (task.hasUndefinedInput()) {
@@ -204,9 +258,6 @@ final class InputWaits {
       trackCycleFailure(attempt, failure != null);
     }
     boolean isBlocked = isRequired && blocker != null && blocker.isBlocked();
-    if (isBlocked && attempt.isBatchRead) {
-      blockedBatches.addTask(task);
-    }
     RequestedInput failedInput = failure == null ? null : blocker;
     RequestedInput undefinedInput = isBlocked ? findUndefinedInput(task) : null;
     boolean isConfirmed = true;
@@ -242,9 +293,6 @@ final class InputWaits {
   /** Returns the input's cause revision if the attempt's closure was current at it, or else 0. */
   private long checkCause(Task task, Attempt attempt, RequestedInput input) {
     long revision = input.getCauseRevision();
-    if (revision == RequestedInput.UNREPORTED_REVISION) {
-      return evidence.getRevision();
-    }
     if (revision > evidence.getRevision()) {
       scheduleRecheck(task, EVIDENCE_RECHECK_NANOS);
       return 0;
@@ -293,8 +341,7 @@ final class InputWaits {
     for (RequestedInput input : Objects.requireNonNull(task.inputWait).getInputs()) {
       long hash = input.getUndefinedFactHash();
       long inputHash = input.getRef().getHash();
-      if (hash == 0
-          || !(task.requiresInput(inputHash) || blockedBatches.hasInput(task, inputHash))) {
+      if (hash == 0 || !task.requiresInput(inputHash)) {
         continue;
       }
       if (!awaitsRedefinition(input, hash)) {
@@ -331,7 +378,7 @@ final class InputWaits {
 
   /** Call when a task stops WAITING. */
   void onWaitEnd(Task task) {
-    blockedBatches.removeTask(task);
+    changedBatches.remove(task);
     tasksWithUndefinedInput.remove(task);
   }
 

@@ -73,4 +73,17 @@ final class LeaseHistory {
 
   /** The counter of the preempted lease whose function may still hold a slot, or 0. */
   long preemptedCounter;
+
+  private boolean isPinned;
+  private long pinEndNanos;
+
+  /** Keeps the task in the window until {@code endNanos}. */
+  void pinUntil(long endNanos) {
+    isPinned = true;
+    pinEndNanos = endNanos;
+  }
+
+  boolean isPinned(long now) {
+    return isPinned && now - pinEndNanos < 0;
+  }
 }

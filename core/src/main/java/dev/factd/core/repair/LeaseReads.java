@@ -225,22 +225,15 @@ final class LeaseReads {
     LongSet seen = new LongOpenHashSet();
     List<InputRef> hints = new ArrayList<>();
     addHints(read.getInputRefs(), seen, hints);
-    int batchStart = hints.size();
-    addHints(Lists.transform(request.getKeysList(), InputRef::of), seen, hints);
-    int batchEnd = hints.size();
+    List<InputRef> requested = request.getKeysList().stream().map(InputRef::of).toList();
+    addHints(requested, seen, hints);
     // Inputs that were attached and not yet read are probably read later.
     addHints(lease.computation.getInputRefs(), seen, hints);
     tasks.setHints(task, List.copyOf(hints));
     MemoryAdmission.Refusal refusal =
         lease.isSuperseded ? null : runAdmission.admitRun(task, read, missing.size());
     if (!lease.isSuperseded && refusal == null) {
-      Attempt attempt =
-          tasks.recordAttempt(
-              task, read, LongOpenHashSet.toSet(missing.stream().mapToLong(InputRef::getHash)));
-      attempt.isBatchRead = request.getKeysCount() > 1;
-      if (attempt.isBatchRead) {
-        task.batchHints = Objects.requireNonNull(task.hints).subList(batchStart, batchEnd);
-      }
+      tasks.recordAttempt(task, read, missing.isEmpty() ? List.of() : requested);
       // A change that was processed during the run causes no further check.
       tasks.dropStaleAttempt(task);
     }

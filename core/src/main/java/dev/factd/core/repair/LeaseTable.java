@@ -17,7 +17,6 @@ import dev.factd.protocol.Outcome;
 import dev.factd.protocol.Promotion;
 import dev.factd.protocol.WorkResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -214,7 +213,7 @@ final class LeaseTable {
     if (runAdmission.admitRun(task, lease.computation, 0) == null) {
       tasks.recordUnsettledRun(task, lease.computation);
     } else {
-      tasks.recordOmittedRun(task);
+      task.areReadsIncomplete = true;
     }
   }
 
@@ -277,15 +276,14 @@ final class LeaseTable {
       return;
     }
     end(lease, cause);
-    Attempt attempt = tasks.recordAttempt(task, computation, LongSets.EMPTY_SET);
-    attempt.areInputsOmitted = areInputsOmitted;
+    Attempt attempt = tasks.recordAttempt(task, computation, List.of());
     attempt.failedOffer = lease.offer;
     attempt.count++;
     // A limit of the nodes says nothing about the worker.
     if (cause != Outcome.OUTCOME_LIMIT_EXCEEDED) {
       lease.offer.recordFailure();
     }
-    tasks.setFailure(task, message);
+    tasks.recordFailedRun(task, attempt, message, areInputsOmitted);
     if (!task.function.shouldTryNextWorker(attempt.count)) {
       attempt.backoffCount++;
     }
@@ -352,16 +350,14 @@ final class LeaseTable {
     boolean isAdmitted = runAdmission.admitRun(task, lease.computation, 0) == null;
     Attempt attempt =
         tasks.recordAttempt(
-            task,
-            isAdmitted ? lease.computation : lease.computation.withoutAnyInput(),
-            LongSets.EMPTY_SET);
-    attempt.areInputsOmitted = !isAdmitted;
+            task, isAdmitted ? lease.computation : lease.computation.withoutAnyInput(), List.of());
+    task.areReadsIncomplete |= !isAdmitted;
     attempt.count++;
     attempt.failedOffer = lease.offer;
     attempt.lostLeaseCount++;
     task.getOrCreateHistory().hasLostLease = true;
     if (lease.hasStarted() && ++attempt.lostRunCount == 1) {
-      task.addCrashedAttempt();
+      task.setCrashedAttemptCount(task.getCrashedAttemptCount() + 1);
     }
     int lostRunCount = Math.max(attempt.lostRunCount, task.getCrashedAttemptCount());
     boolean isFailed = lostRunCount >= LOSSES_BEFORE_FAILURE;
@@ -374,7 +370,11 @@ final class LeaseTable {
       tasks.withdrawValue(task);
     }
     if (isFailed) {
-      tasks.setFailure(task, "the worker stopped or timed out in " + lostRunCount + " attempts");
+      tasks.recordFailedRun(
+          task,
+          attempt,
+          "the worker stopped or timed out in " + lostRunCount + " attempts",
+          !isAdmitted);
     }
     tasks.backOff(task, attempt.lostLeaseCount + 2);
   }

@@ -83,7 +83,7 @@ final class RunAdmission {
     return admitStep(size, MemoryLevel.GROWTH);
   }
 
-  private MemoryAdmission.@Nullable Refusal admitStep(MemorySize size, MemoryLevel level) {
+  MemoryAdmission.@Nullable Refusal admitStep(MemorySize size, MemoryLevel level) {
     MemoryAdmission.Refusal refusal = admission.tryReserve(size, level);
     if (refusal == null) {
       admission.endStep(size);

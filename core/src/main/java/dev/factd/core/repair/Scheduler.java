@@ -109,7 +109,7 @@ final class Scheduler {
 
   /** Pauses the selected task's flow, or first moves the task out of one that functions share. */
   private void pauseFunction(Task task) {
-    task.needsOwnFlow = true;
+    task.requireOwnFlow();
     if (queue.getPolicy().getSelectedFlowId() == task.getFlowId()) {
       queue.getPolicy().pauseFlow();
     } else {

@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
 
 /**
- * Drops the segments that no record or {@link RunHistory run} refers to, and then those that only
+ * Drops the segments that no record or {@link ReadTracker task} refers to, and then those that only
  * they referred to. A current segment stays if this term has used it. Any other may only look
  * current, because an earlier leader has swept the tombstone that made it stale.
  */
@@ -20,12 +20,12 @@ final class SegmentCollector {
   private final LeaderTerm term;
   private final SegmentStore segments;
   private final DependencyIndex index;
-  private final RunHistory runs;
+  private final ReadTracker tracker;
   // The reference counts reflect a step's drops only when they have applied.
   private boolean isAwaitingLog;
 
-  SegmentCollector(LeaderTerm term, DependencyIndex index, RunHistory runs) {
-    this.runs = runs;
+  SegmentCollector(LeaderTerm term, DependencyIndex index, ReadTracker tracker) {
+    this.tracker = tracker;
     this.term = term;
     this.segments = term.store().getSegments();
     this.index = index;
@@ -47,7 +47,7 @@ final class SegmentCollector {
       }
       long segmentId =
           candidates.isEmpty() ? segments.selectUnreferencedSegment() : candidates.popLong();
-      if (runs.refersToSegment(segmentId)
+      if (tracker.refersToSegment(segmentId)
           || (index.isSegmentUsed(segmentId) && segments.isSegmentCurrent(segmentId))) {
         keptCount++;
         continue;

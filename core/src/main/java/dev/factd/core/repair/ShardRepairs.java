@@ -1,10 +1,7 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
-import dev.factd.core.fact.FactStore;
-import dev.factd.core.fact.InputRef;
-import dev.factd.core.inspect.RepairView;
-import dev.factd.core.inspect.RunReads;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.repair.index.DependencyIndex;
@@ -16,7 +13,6 @@ import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.FunctionState;
 import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.repair.worker.WorkerSession;
-import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.ShardMessage;
@@ -26,17 +22,13 @@ import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.RunStart;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.stream.IntStream;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The repair engine of one shard in one term of leadership. It finds stale facts, leases them and
- * commits their results. Its state is in memory only, and it runs on the shard loop.
+ * commits their results. It runs on the shard loop.
  */
 public final class ShardRepairs {
   private static final int TICKS_PER_LEASE_CHECK = 5;
@@ -44,19 +36,23 @@ public final class ShardRepairs {
 
   private final LeaderTerm term;
   private final RepairHost host;
-  private final TaskQueue queue = new TaskQueue();
+  private final TaskQueue queue;
   private final DependencyIndex index;
   private final CauseTable causes;
   private final WorkerPool workers;
-  private final RunHistory runs;
+  private final ReadTracker tracker;
   private final TaskTable tasks;
   private final LeaseTable leases;
   private final Definitions definitions;
   private final StaleFinder finder;
-  private final TaskLimiter taskLimiter;
+  private final Backlog backlog;
+  private final TaskLoader loader;
+  private final TaskWindow window;
+  private final ParkedFacts parkedFacts;
+  private final StaleFacts staleFacts;
+  private final RepairDescriber describer;
   private final InputSubscriber subscriber;
   private final InputPublisher publisher;
-  private final BlockedBatches blockedBatches;
   private final InputWaits waits;
   private final CycleDetector cycles;
   private final StarvedTasks starvedTasks;
@@ -78,28 +74,40 @@ public final class ShardRepairs {
     this.host = host;
     Callbacks callbacks = new Callbacks();
     HeapBudgets budgets = host.getMemoryAdmission().getBudgets();
+    LongSupplier windowSize = budgets::getTaskShare;
+    queue = new TaskQueue(callbacks::loadTasks, callbacks::onTaskQueued);
     index = new DependencyIndex(term);
-    causes = new CauseTable(term, budgets::getTaskShare);
+    causes = new CauseTable(term, windowSize);
     workers = new WorkerPool(term, host::getShardCount, callbacks::onWorkersChange);
-    runs = new RunHistory(term, index, host.getMemoryAdmission());
-    tasks =
-        new TaskTable(
-            term, causes, queue, workers, index, runs, host.getMemoryAdmission(), callbacks);
     RunAdmission runAdmission = new RunAdmission(host.getMemoryAdmission());
+    tracker = new ReadTracker(term, index, runAdmission);
+    OutcomeLog outcomes = new OutcomeLog(term, runAdmission);
+    tasks =
+        new TaskTable(term, causes, queue, tracker, outcomes, host.getMemoryAdmission(), callbacks);
     leases = new LeaseTable(term, tasks, workers, crashBackoff, runAdmission, budgets);
     finder = new StaleFinder(term, index, callbacks);
     InputResolver resolver = new InputResolver(term, host, index, host.getMemoryAdmission());
     subscriber = new InputSubscriber(term, host, resolver, budgets);
-    publisher = new InputPublisher(term, host, host, tasks);
-    taskLimiter =
-        new TaskLimiter(term, tasks, finder, budgets, subscriber, publisher::hasSubscribers);
-    definitions = new Definitions(term, host, tasks, taskLimiter, leases, index);
-    blockedBatches =
-        new BlockedBatches(term, subscriber, resolver, index, runAdmission, taskLimiter);
-    waits = new InputWaits(term, tasks, subscriber, blockedBatches, taskLimiter);
+    backlog = new Backlog(causes, queue, subscriber.getWatches(), windowSize);
+    loader = new TaskLoader(term, backlog, tasks, queue, windowSize);
+    window = new TaskWindow(term, tasks, causes, backlog, outcomes, subscriber, windowSize);
+    waits =
+        new InputWaits(
+            term, tasks, subscriber, new InputMerger(term, resolver, tracker), outcomes, window);
+    parkedFacts = new ParkedFacts(term, backlog, loader, tasks, waits);
+    staleFacts = new StaleFacts(term, causes, workers, tasks, backlog, loader, window, parkedFacts);
+    definitions = new Definitions(term, host, tasks, staleFacts, leases, index);
+    StallDetector stalls = new StallDetector(host, leases);
     starvedTasks =
-        new StarvedTasks(term, tasks, leases, resolver, host::getShardCount, callbacks::isStalled);
-    cycles = new CycleDetector(term, host, tasks, waits, publisher::hasSubscribers);
+        new StarvedTasks(term, tasks, leases, resolver, host::getShardCount, stalls::isStalled);
+    cycles = new CycleDetector(term, host, tasks, waits, parkedFacts, callbacks::hasReaders);
+    publisher =
+        new InputPublisher(
+            term,
+            host,
+            host,
+            new InputDescriber(term, staleFacts, tasks, backlog, waits, cycles, stalls));
+    describer = new RepairDescriber(term, tasks, leases, backlog, parkedFacts, subscriber);
     reads = new LeaseReads(term, tasks, leases, resolver, subscriber, runAdmission);
     commits = new CommitWriter(term, index, host.getMemoryAdmission());
     results = new ResultValidator(term, tasks, leases, workers, commits);
@@ -107,16 +115,24 @@ public final class ShardRepairs {
         new TaskStarter(
             term, queue, tasks, definitions, resolver, waits, cycles, workers, leases, commits);
     scheduler = new Scheduler(term, host, queue, workers, leases, starter);
-    sweeper = new Sweeper(term, host, finder, definitions, tasks, leases);
-    segmentCollector = new SegmentCollector(term, index, runs);
+    sweeper = new Sweeper(term, host, finder, definitions, tasks, staleFacts, leases);
+    segmentCollector = new SegmentCollector(term, index, tracker);
   }
 
   /** Passes the events of each part on to the parts that are built on it. */
   private final class Callbacks implements TaskTable.Listener, StaleFinder.Listener {
+    void loadTasks(RowList.QueueEntry entry) {
+      loader.loadTasks(entry);
+    }
+
+    boolean hasReaders(long factHash) {
+      return publisher.hasReaders(factHash);
+    }
+
     void onWorkersChange(FunctionState function) {
       if (function.getWorkerCount() > 0) {
         tasks.onWorkerAvailable(function);
-        taskLimiter.onWorkerAvailable(function.getName());
+        backlog.onWorkerAvailable(function);
       }
       scheduler.requestStep();
     }
@@ -147,23 +163,6 @@ public final class ShardRepairs {
     }
 
     @Override
-    public void onTaskRequested(Task task) {
-      cycles.onTaskRequested(task);
-    }
-
-    @Override
-    public void onCauseRequested(Task task, long minRevision) {
-      waits.confirmCause(task, minRevision);
-    }
-
-    @Override
-    public boolean isStalled(Task task) {
-      return task.state == Task.State.LEASED
-          ? leases.getLease(task).offer.getWorker().isStalled()
-          : host.isOutboxFull() || task.function.areAllWorkersStalled();
-    }
-
-    @Override
     public void onMiss(Task task) {
       starvedTasks.recordMiss(task);
     }
@@ -186,18 +185,19 @@ public final class ShardRepairs {
     @Override
     public boolean recheckTask(long factHash, long changedHash) {
       Task task = tasks.get(factHash);
+      task = task != null ? task : staleFacts.loadOverdueFact(factHash);
       if (task != null) {
         starvedTasks.recordChange(
             task, !CauseTable.isKey(changedHash) || causes.getCause(changedHash).isChurning);
         tasks.dropStaleAttempt(task);
-        tasks.recordChange(task, changedHash);
+        causes.recordChange(changedHash, task.cause);
         waits.recordChange(task);
         // Writes to the task's own cause are held instead.
         if (task.state == Task.State.LEASED && changedHash != task.cause.keyHash) {
           leases.preemptIfSuperseded(task);
         }
       }
-      return task != null;
+      return task != null || staleFacts.recordChange(factHash, changedHash);
     }
 
     @Override
@@ -207,15 +207,14 @@ public final class ShardRepairs {
       if (task != null) {
         waits.recordChange(task);
       }
-      taskLimiter.checkFact(record, suspectHash);
+      staleFacts.checkDependent(record, suspectHash);
     }
 
     @Override
     public void indexAttempt(long factHash) {
       Task task = tasks.get(factHash);
       if (task != null) {
-        tasks.indexAttempt(task);
-        blockedBatches.indexTask(task);
+        tracker.indexReads(factHash, Closure.EMPTY, task.reads);
       }
     }
   }
@@ -235,12 +234,11 @@ public final class ShardRepairs {
   /** Answers the reads that the end of the term leaves unanswered. */
   public void stop() {
     leases.copyAll().forEach(lease -> lease.refusePendingRead(Outcome.OUTCOME_NOT_LEADER));
-    taskLimiter.stop();
   }
 
   public void tick(long now) {
     finder.tick();
-    taskLimiter.tick(now);
+    backlog.queueDueLists(now);
     tasks.tick(now);
     if (++tickCount % TICKS_PER_LEASE_CHECK == 0) {
       workers.tick(now);
@@ -250,8 +248,10 @@ public final class ShardRepairs {
     }
     reads.resumePausedReads();
     subscriber.tick(now);
+    parkedFacts.queueReadersOfChangedInputs();
     waits.tick(now);
     cycles.tick(now);
+    window.releaseTasks(now);
     segmentCollector.dropSegments();
     sweeper.tick(now);
     queue.startInterval(leases.getCount());
@@ -263,7 +263,7 @@ public final class ShardRepairs {
         && !host.isOutboxFull()) {
       host.sendRepairReport(report.build());
     }
-    staleCount = tasks.getAll().size();
+    staleCount = staleFacts.getCount();
     functionCount = workers.getFunctions().size();
   }
 
@@ -305,7 +305,10 @@ public final class ShardRepairs {
   public void receiveMessage(ShardMessage message) {
     switch (message.getKind()) {
       case SHARD_MESSAGE_KIND_REQUESTS -> publisher.receiveRequests(message);
-      case SHARD_MESSAGE_KIND_UPDATES -> subscriber.receiveUpdates(message);
+      case SHARD_MESSAGE_KIND_UPDATES -> {
+        subscriber.receiveUpdates(message);
+        parkedFacts.queueReadersOfChangedInputs();
+      }
       default -> message.getProbesList().forEach(cycles::receiveProbe);
     }
   }
@@ -369,18 +372,20 @@ public final class ShardRepairs {
   }
 
   /** Makes sure that a stale fact that was read has a repair, and returns its failure, if any. */
-  public @Nullable String reportStaleRead(FactRecord record) {
-    Task task = taskLimiter.checkReadFact(record);
-    if (task == null) {
+  public @Nullable String reportStaleRead(FactRecord applied) {
+    FactRecord record =
+        term.log().isPending(applied.getHash()) ? term.log().getLatest(applied.getHash()) : applied;
+    if (record == null) {
       return null;
     }
-    tasks.recordRead(task);
-    return task.getFailure();
+    staleFacts.checkFact(record, StaleFinder.UNKNOWN_KEY);
+    staleFacts.raisePriority(record.getHash(), tasks.getReadLevel(record.getHash()), false);
+    return staleFacts.findFailure(record);
   }
 
   /** Adds {@code delta} to the number of waiters of a fact. It has priority while it has any. */
   public void updateWaiterCount(long factHash, int delta) {
-    tasks.updateWaiterCount(factHash, delta);
+    staleFacts.updateWaiterCount(factHash, delta);
   }
 
   /** Whether a delay of the fact's write would delay a lookup, or leave a slot idle. */
@@ -413,112 +418,34 @@ public final class ShardRepairs {
     return functionCount;
   }
 
-  public boolean hasTasks() {
-    return !tasks.getAll().isEmpty();
-  }
-
-  private boolean mayLackTasks() {
-    return finder.isScanning() || finder.hasSkippedFacts();
-  }
-
-  /** See {@link RepairView#getRunReads}. */
-  public RunReads getRunReads(FactRecord record) {
-    Task task = tasks.get(record.getHash());
-    if (task == null) {
-      return mayLackTasks() ? runs.readFromRecord(record) : RunReads.NONE;
-    }
-    return task.state == Task.State.LEASED
-        ? runs.getReads(leases.getLease(task))
-        : runs.getReads(task.hash);
-  }
-
-  /** See {@link RepairView#findValidatedRevision}. A hash does not determine the shard. */
-  public OptionalLong findValidatedRevision(long factHash) {
-    return IntStream.range(0, host.getShardCount())
-        .mapToObj(shard -> findLocalCopy(shard, factHash))
-        .filter(Objects::nonNull)
-        .mapToLong(FactRecord::getValidatedRevision)
-        .max();
-  }
-
-  /** Omits a copy that a split has left in the parent shard, since it gets no further commit. */
-  private @Nullable FactRecord findLocalCopy(int shard, long factHash) {
-    FactStore store = host.getLocalStore(shard);
-    FactRecord copy = store == null ? null : store.getCopy(factHash);
-    return copy != null
-            && host.getShard(InputRef.of(KeyHash.FACT, copy.getKey().toByteArray())) == shard
-        ? copy
-        : null;
-  }
-
-  /** See {@link RepairView#hasAllReplicas}. */
-  public boolean hasAllReplicas() {
-    return IntStream.range(0, host.getShardCount())
-        .allMatch(shard -> host.getLocalStore(shard) != null);
-  }
-
-  /** See {@link RepairView#getReplicaVersions}. */
-  public Map<Integer, Long> getReplicaVersions() {
-    Map<Integer, Long> versions = new HashMap<>();
-    for (int shard = 0; shard < host.getShardCount(); shard++) {
-      FactStore store = host.getLocalStore(shard);
-      if (store != null) {
-        versions.put(shard, store.getOutbox().getLastVersion());
-      }
-    }
-    return versions;
-  }
-
-  /** See {@link RepairView#pollInputVersions}. */
-  public Map<Integer, Long> pollInputVersions(long factHash) {
-    Task task = tasks.get(factHash);
-    if (task == null || task.inputWait == null) {
-      return Map.of();
-    }
-    int shard = task.inputWait.getBlocker().getShard();
-    return Map.of(shard, subscriber.pollPublishedVersion(shard));
-  }
-
-  /** See {@link RepairView#copyRunHashes}. */
-  public LongArrayList copyRunHashes() {
-    LongArrayList hashes = runs.copyHashes();
-    for (ActiveLease lease : leases.copyAll()) {
-      if (lease.task.record == null || !lease.task.record.hasValue()) {
-        hashes.add(lease.task.hash);
-      }
-    }
-    return hashes;
+  public int getRepairCount() {
+    return staleFacts.getCount();
   }
 
   public LongArrayList copyRepairHashes() {
-    return tasks.copyHashes();
+    return staleFacts.copyHashes();
   }
 
-  /** {@code blockingSubscription} is empty unless the outbox is full. */
-  public RepairView.@Nullable Repair findRepair(long factHash, String blockingSubscription) {
-    Task task = tasks.get(factHash);
-    if (task != null) {
-      return RepairDescriber.describeTask(task, leases, blockingSubscription);
-    }
-    FactRecord record = finder.hasSkippedFacts() ? term.log().getLatest(factHash) : null;
-    return record == null || term.store().isCurrent(record)
-        ? null
-        : RepairDescriber.describeSkippedFact(workers.getFunction(record.getFunction()));
+  public RepairDescriber getDescriber() {
+    return describer;
   }
 
   public void fillStatus(LeaderStatus.Builder status) {
     status
         .setStaleCount(
-            tasks.getAll().size() + term.log().countPending(hash -> tasks.get(hash) == null))
+            staleFacts.getCount() + term.log().countPending(hash -> !staleFacts.containsFact(hash)))
+        .setTaskCount(tasks.getAll().size())
         // No leader counts the facts that a split has frozen.
-        .setIsScanning(mayLackTasks() || term.store().getSplitState().isHandingOff())
+        .setIsScanning(finder.isScanning() || term.store().getSplitState().isHandingOff())
         .setScannedRevision(finder.getProcessedRevision())
         .setLeaseCount(leases.getCount())
         .setCutoffCount(starter.getCutoffCount())
-        .setUndefinedInputCount(waits.countTasksWithUndefinedInput());
+        .setUndefinedInputCount(
+            waits.countTasksWithUndefinedInput()
+                + backlog.getRows().countRowsWithFlag(StatusRows.INPUT_UNDEFINED));
     commits.fillStatus(status);
     starvedTasks.fillStatus(status);
     results.fillStatus(status);
-    RepairDescriber.addFunctions(status, tasks, workers, term.loop().getNanoTime());
+    describer.addFunctions(status, workers, term.loop().getNanoTime());
   }
 }

@@ -37,7 +37,7 @@ final class StarvedTasks {
   /**
    * Inputs that other tasks request again after each change may overtake a queued task for ever.
    */
-  private static final long MAX_QUEUED_NANOS = TimeUnit.SECONDS.toNanos(20);
+  static final long MAX_QUEUED_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   /**
    * A task that has had priority and a hold for this long asks for the longest hold. Its report

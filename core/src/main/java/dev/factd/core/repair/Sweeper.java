@@ -3,6 +3,7 @@ package dev.factd.core.repair;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.RunOutcomes;
 import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.memory.MemoryAdmission;
@@ -17,12 +18,15 @@ import java.util.concurrent.TimeUnit;
  */
 final class Sweeper {
   private static final int STEP_SIZE = 1024;
+  // With more stale facts than this, a sweep reads the table instead of copying their hashes.
+  private static final int MAX_COPIED_COUNT = 1 << 17;
   private static final long SHORTAGE_INTERVAL_MILLIS = 1000;
 
   private final LeaderTerm term;
   private final StaleFinder finder;
   private final Definitions definitions;
   private final TaskTable tasks;
+  private final StaleFacts staleFacts;
   private final LeaseTable leases;
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
   private final RepairHost host;
@@ -35,11 +39,13 @@ final class Sweeper {
       StaleFinder finder,
       Definitions definitions,
       TaskTable tasks,
+      StaleFacts staleFacts,
       LeaseTable leases) {
     this.term = term;
     this.finder = finder;
     this.definitions = definitions;
     this.tasks = tasks;
+    this.staleFacts = staleFacts;
     this.leases = leases;
     this.host = host;
     this.sweptNanos = term.loop().getNanoTime();
@@ -66,15 +72,20 @@ final class Sweeper {
       lease.addResolvedInputsTo(closureBuilder);
       lease.isSuperseded |= isAffected(closureBuilder.takeClosure(), tombstones);
     }
-    LongArrayList hashes = tasks.copyHashes();
     Runnable logSweep =
         () -> {
           term.log().openEntry().recordSweep(revision);
           term.log().afterApplied(() -> isRunning = false, () -> {});
         };
-    Runnable onTasksMarked =
-        finder.hasSkippedFacts() ? () -> markTable(0, tombstones, logSweep) : logSweep;
-    checkSegments(0, () -> markFacts(hashes, tombstones, onTasksMarked));
+    checkSegments(
+        0,
+        () -> {
+          if (staleFacts.getCount() > MAX_COPIED_COUNT) {
+            markTable(0, tombstones, logSweep);
+          } else {
+            markFacts(staleFacts.copyHashes(), tombstones, logSweep);
+          }
+        });
   }
 
   /**
@@ -107,7 +118,7 @@ final class Sweeper {
         isUrgent ? Math.min(intervalMillis, SHORTAGE_INTERVAL_MILLIS) : intervalMillis);
   }
 
-  /** Marks the stale facts from {@code cursor} on, including those without a task. */
+  /** Marks the stale facts from {@code cursor} on. */
   private void markTable(long cursor, TombstoneFinder tombstones, Runnable onDone) {
     LongArrayList page = new LongArrayList();
     long nextCursor = term.store().getTable().collectPage(cursor, STEP_SIZE, page);
@@ -130,16 +141,14 @@ final class Sweeper {
     long remainingBytes = host.getMemoryAdmission().getMaxLogBytes();
     for (int count = 0; count < STEP_SIZE && remainingBytes > 0 && !hashes.isEmpty(); count++) {
       long hash = hashes.popLong();
-      Task task = tasks.get(hash);
-      if (task != null) {
-        tasks.dropStaleAttempt(task);
-      }
-      if (clearOutdatedStatus(hash) && task != null) {
-        task.record = null;
-      }
       FactRecord record = term.log().getLatest(hash);
-      if (record != null && markRecord(record, tombstones)) {
+      if (record == null) {
+        continue;
+      }
+      staleFacts.checkFact(record, StaleFinder.UNKNOWN_KEY);
+      if (markRecord(record, tombstones)) {
         remainingBytes -= record.getBytes().length;
+        Task task = tasks.get(hash);
         if (task != null) {
           task.record = null;
         }
@@ -156,40 +165,23 @@ final class Sweeper {
     term.log().afterApplied(() -> term.loop().execute(step), () -> {});
   }
 
-  /**
-   * Ends the logged status of an evicted task if a key of its run has changed, since the sweep may
-   * drop that key's row. Returns whether it wrote the record.
-   */
-  private boolean clearOutdatedStatus(long hash) {
-    FactRecord record = term.log().getLatest(hash);
-    if (record == null) {
-      return false;
-    }
-    FactAnnotations annotations = record.getAnnotations();
-    long settledRevision = annotations.getSettledRevision();
-    if (settledRevision == 0
-        || annotations.getRunKeys().getHashesList().stream()
-            .noneMatch(keyHash -> term.evidence().getVersion(keyHash) > settledRevision)) {
-      return false;
-    }
-    term.log().writeAnnotations(record, annotations.toBuilder().clearSettledRevision().build());
-    return true;
-  }
-
   /** Returns whether it wrote the record. The first tombstone is kept for explanations. */
   private boolean markRecord(FactRecord record, TombstoneFinder tombstones) {
-    if (record.getAnnotations().getSweptKeyHash() != 0) {
-      return false;
-    }
+    FactAnnotations logged = record.getAnnotations();
+    FactAnnotations.Builder next = logged.toBuilder();
     Closure closure = closureBuilder.expandClosure(record);
-    FactAnnotations.Builder annotations = record.getAnnotations().toBuilder();
-    long keyHash = tombstones.findInClosure(closure);
+    long keyHash = logged.getSweptKeyHash() == 0 ? tombstones.findInClosure(closure) : 0;
     if (keyHash != 0) {
-      annotations.setSweptKeyHash(keyHash).setSweptKeyVersion(term.evidence().getVersion(keyHash));
-    } else if (record.hasStaleMark() || !isAffected(closure, tombstones)) {
+      next.setSweptKeyHash(keyHash).setSweptKeyVersion(term.evidence().getVersion(keyHash));
+    }
+    if (isAffected(RunOutcomes.getRunClosure(logged.getOutcome()), tombstones)) {
+      next.setOutcome(RunOutcomes.withoutRun(logged.getOutcome()));
+    }
+    if (next.build().equals(logged)
+        && (record.hasStaleMark() || !isAffected(closure, tombstones))) {
       return false;
     }
-    term.log().writeAnnotations(record, annotations.build());
+    term.log().writeAnnotations(record, next.build());
     return true;
   }
 

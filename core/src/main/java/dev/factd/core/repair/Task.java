@@ -1,5 +1,6 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.repair.input.InputWait;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The repair of one stale fact. It exists only in the leader's memory. */
+/** The repair of one stale fact. It exists only while the fact is in the {@link TaskWindow}. */
 final class Task implements Repair {
   /** A slower function gets a flow of its own, so that the rest of a change can overtake it. */
   private static final long SLOW_FUNCTION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -41,7 +42,7 @@ final class Task implements Repair {
   final Cause cause;
   final FunctionState function;
   final long createdNanos;
-  private final long staleRevision;
+  long staleRevision;
   private final int depth;
   private final byte inputHashBucket;
 
@@ -63,14 +64,33 @@ final class Task implements Repair {
 
   @Nullable Attempt attempt;
 
+  /** When the task last became idle, or its wait last changed. */
+  long idleNanos;
+
+  /** The end of a BACKOFF. */
+  long retryNanos;
+
+  @Nullable RowList sourceList;
+
+  /**
+   * What the last failed or blocked run depends on, and what later runs have read. Unlike an
+   * attempt, it outlasts a change of those keys. ReadTracker writes it.
+   */
+  Closure reads = Closure.EMPTY;
+
+  boolean areReadsIncomplete;
+
+  /** The fact has no value, and may have had a run without an outcome under an earlier leader. */
+  boolean mayHaveUnloggedRuns;
+
+  /** While WAITING: the task has yet to confirm or merge what its inputs have reported. */
+  boolean isWaitUnsettled;
+
   /** The fact's latest record, from shortly before the task starts until it stops running. */
   @Nullable FactRecord record;
 
   /** Replaces the stored inputs as the prediction of the next run's reads. HintCache writes it. */
   @Nullable List<InputRef> hints;
-
-  /** The part of {@link #hints} that the last run asked for at once, until they are evicted. */
-  @Nullable List<InputRef> batchHints;
 
   /** Set while WAITING. */
   @Nullable InputWait inputWait;
@@ -89,7 +109,7 @@ final class Task implements Repair {
   /** While WAITING: nothing else that it read has changed, so it will read the missing input. */
   boolean isWaitCertain;
 
-  /** While WAITING: the task limit has left some of the missing inputs out of the wait. */
+  /** While WAITING: the size of the window has left some of the missing inputs out of the wait. */
   boolean isWaitPartial;
 
   /** While WAITING: a timer will check again whether an input's status applies to the task. */
@@ -114,8 +134,24 @@ final class Task implements Repair {
     this.createdNanos = createdNanos;
     this.staleRevision = cause.version;
     this.depth = record.getDepth();
-    long inputHash = cause.isChurning ? record.getFirstInputFactHash() : 0;
-    this.inputHashBucket = (byte) ((inputHash == 0 ? hash : inputHash) >>> 56);
+    this.inputHashBucket = computeInputHashBucket(record, cause.isChurning);
+  }
+
+  static byte computeInputHashBucket(FactRecord record, boolean isChurning) {
+    long inputHash = isChurning ? record.getFirstInputFactHash() : 0;
+    return (byte) ((inputHash == 0 ? record.getHash() : inputHash) >>> 59 << 3);
+  }
+
+  static long computeFlowId(Cause cause, FunctionState function, boolean needsOwnFlow) {
+    boolean isSlow = function.getMeanComputeNanos() >= SLOW_FUNCTION_NANOS;
+    return isSlow || needsOwnFlow ? 31 * cause.keyHash + function.getHash() : cause.keyHash;
+  }
+
+  void requireOwnFlow() {
+    needsOwnFlow = true;
+    if (sourceList != null) {
+      sourceList.needsOwnFlow = true;
+    }
   }
 
   LeaseHistory getOrCreateHistory() {
@@ -157,8 +193,7 @@ final class Task implements Repair {
         : 0;
   }
 
-  void addCrashedAttempt() {
-    int count = getCrashedAttemptCount() + 1;
+  void setCrashedAttemptCount(int count) {
     getOrCreateHistory().crashedAttemptCount = count;
     getOrCreateHistory().crashedFunctionRevision = function.getRevision();
   }
@@ -202,8 +237,7 @@ final class Task implements Repair {
 
   @Override
   public long getFlowId() {
-    boolean isSlow = function.getMeanComputeNanos() >= SLOW_FUNCTION_NANOS;
-    return isSlow || needsOwnFlow ? 31 * cause.keyHash + function.getHash() : cause.keyHash;
+    return computeFlowId(cause, function, needsOwnFlow);
   }
 
   @Override

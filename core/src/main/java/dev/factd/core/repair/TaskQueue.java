@@ -1,18 +1,21 @@
 package dev.factd.core.repair;
 
 import dev.factd.core.repair.policy.FairQueue;
+import dev.factd.core.repair.policy.Repair;
 import dev.factd.core.repair.policy.RepairPolicy;
+import dev.factd.core.repair.worker.FunctionState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The QUEUED tasks. Functions that run on the same workers share one {@link RepairPolicy}, so a
- * group of workers that is busy or absent delays no other.
+ * The QUEUED tasks and the READY lists of rows. Functions that run on the same workers share one
+ * {@link RepairPolicy}, so a group of workers that is busy or absent delays no other.
  */
 final class TaskQueue {
   private static final int MIN_WAITS_PER_INTERVAL = 64;
@@ -20,7 +23,7 @@ final class TaskQueue {
 
   private static final class Group extends FairQueue.Member {
     final long id;
-    final RepairPolicy<Task> policy = new RepairPolicy<>(MIN_WAITS_PER_INTERVAL);
+    final RepairPolicy<Repair> policy = new RepairPolicy<>(MIN_WAITS_PER_INTERVAL);
 
     Group(long id) {
       this.id = id;
@@ -30,7 +33,15 @@ final class TaskQueue {
   private final Long2ObjectMap<Group> groupsById = new Long2ObjectLinkedOpenHashMap<>();
   private final FairQueue<Group> groups = new FairQueue<>();
   private final List<Group> skippedGroups = new ArrayList<>();
+  private final Consumer<RowList.QueueEntry> loader;
+  private final Runnable onListQueued;
   private long duplicateCount;
+
+  /** {@code loader} adds the first tasks of a list that has been selected. */
+  TaskQueue(Consumer<RowList.QueueEntry> loader, Runnable onListQueued) {
+    this.loader = loader;
+    this.onListQueued = onListQueued;
+  }
 
   /** A task may be added again while it is queued. It is returned once. */
   void addTask(Task task) {
@@ -42,9 +53,25 @@ final class TaskQueue {
     selectPolicy(task).addRetry(task);
   }
 
-  private RepairPolicy<Task> selectPolicy(Task task) {
-    Group group = groupsById.computeIfAbsent(task.function.getWorkerGroupId(), Group::new);
-    task.queuedGroupId = group.id;
+  /** Adds a task at the position of the list that it came from. */
+  void addTask(Task task, RowList.QueueEntry entry) {
+    selectPolicy(task).addRepair(task, task.isAwaited ? task : entry);
+  }
+
+  /** Replaces any earlier entry of the list. */
+  void addList(RowList list) {
+    list.queueEntry = list.new QueueEntry();
+    selectPolicy(list.key.function()).addRepair(list.queueEntry);
+    onListQueued.run();
+  }
+
+  private RepairPolicy<Repair> selectPolicy(Task task) {
+    task.queuedGroupId = task.function.getWorkerGroupId();
+    return selectPolicy(task.function);
+  }
+
+  private RepairPolicy<Repair> selectPolicy(FunctionState function) {
+    Group group = groupsById.computeIfAbsent(function.getWorkerGroupId(), Group::new);
     groups.addMember(group);
     return group.policy;
   }
@@ -63,8 +90,11 @@ final class TaskQueue {
   /** Selects the task that should start next. See {@link RepairPolicy}. */
   @Nullable Task peekTask() {
     for (Group group; (group = groups.peekFirst()) != null; ) {
-      Task task = group.policy.peekRepair();
-      if (task == null) {
+      Repair repair = group.policy.peekRepair();
+      if (repair instanceof RowList.QueueEntry entry) {
+        group.policy.recordStart(0);
+        loader.accept(entry);
+      } else if (!(repair instanceof Task task)) {
         groups.removeFirst();
       } else if (task.function.getWorkerGroupId() == group.id) {
         return task;
@@ -80,7 +110,7 @@ final class TaskQueue {
   }
 
   /** Returns the policy that selected the last result of {@link #peekTask}. */
-  RepairPolicy<Task> getPolicy() {
+  RepairPolicy<Repair> getPolicy() {
     return Objects.requireNonNull(groups.peekFirst()).policy;
   }
 

@@ -11,6 +11,7 @@ import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.ImportRefusedException;
 import dev.factd.core.repair.input.InputResolver;
 import dev.factd.core.repair.input.ResolvedInput;
+import dev.factd.core.repair.policy.Repair;
 import dev.factd.core.repair.worker.FunctionState;
 import dev.factd.core.repair.worker.Offer;
 import dev.factd.core.repair.worker.WorkerPool;
@@ -160,8 +161,8 @@ final class TaskStarter {
   private void loadUpcomingRecords() {
     List<Task> batch = new ArrayList<>(LOAD_BATCH_SIZE);
     LongArrayList hashes = new LongArrayList(LOAD_BATCH_SIZE);
-    for (Task task : Iterables.limit(queue.getPolicy().getUpcomingRepairs(), LOAD_BATCH_SIZE)) {
-      if (task.isQueued() && task.record == null) {
+    for (Repair repair : Iterables.limit(queue.getPolicy().getUpcomingRepairs(), LOAD_BATCH_SIZE)) {
+      if (repair instanceof Task task && task.isQueued() && task.record == null) {
         batch.add(task);
         hashes.add(task.hash);
       }
@@ -183,7 +184,8 @@ final class TaskStarter {
       Task task, FactRecord record, boolean hasWorker) {
     List<InputRef> hints = task.hints != null ? task.hints : record.getInputs();
     List<ResolvedInput> inputs = new ArrayList<>(hints.size());
-    if (!hasWorker && !record.isCommitted()) {
+    boolean isRestored = task.attempt != null && task.attempt.isRestored;
+    if (!hasWorker && !record.isCommitted() && !isRestored) {
       return inputs;
     }
     List<InputRef> missing = new ArrayList<>();
@@ -216,7 +218,14 @@ final class TaskStarter {
     }
     task.hasReceivedInputs = false;
     if (missing.isEmpty() || !InputWaits.mayWait(task)) {
+      if (task.attempt != null && isRestored) {
+        tasks.endRestoredWait(task, task.attempt);
+      }
       return inputs;
+    }
+    if (!waits.admitsWait(task)) {
+      queue.getPolicy().pauseFlow();
+      return null;
     }
     queue.getPolicy().recordWait();
     waits.startWait(

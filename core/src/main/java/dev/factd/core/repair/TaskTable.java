@@ -2,45 +2,37 @@ package dev.factd.core.repair;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
+import dev.factd.core.fact.RunOutcomes;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.memory.MemoryAdmission;
-import dev.factd.core.repair.index.DependencyIndex;
-import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.FailureMessages;
-import dev.factd.core.repair.input.InputPublisher;
 import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.policy.Repair;
 import dev.factd.core.repair.worker.FunctionState;
-import dev.factd.core.repair.worker.WorkerPool;
-import dev.factd.core.wire.InputRequest;
-import dev.factd.core.wire.InputStatus;
-import dev.factd.core.wire.InputUpdate;
-import dev.factd.core.wire.ReadKeys;
+import dev.factd.core.wire.RunOutcome;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The stale facts that this leader knows, and their state transitions. */
-final class TaskTable implements InputPublisher.Repairs {
+/** The tasks in the {@link TaskWindow}, and their state transitions. */
+final class TaskTable {
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -55,16 +47,7 @@ final class TaskTable implements InputPublisher.Repairs {
     /** A lookup has started to wait for a task that is LEASED. */
     void onLeaseAwaited(Task task);
 
-    /** Whether a full outbox or silent workers keep an active task from committing. */
-    boolean isStalled(Task task);
-
     void onWaitEnd(Task task);
-
-    /** Another task waits for this one. */
-    void onTaskRequested(Task task);
-
-    /** A reader needs the task's inherited cause for {@code minRevision} or a later one. */
-    void onCauseRequested(Task task, long minRevision);
 
     /** A change has superseded the task's run, or the inputs for which it waited. */
     void onMiss(Task task);
@@ -76,9 +59,8 @@ final class TaskTable implements InputPublisher.Repairs {
   private final LeaderTerm term;
   private final CauseTable causes;
   private final TaskQueue queue;
-  private final WorkerPool workers;
-  private final DependencyIndex index;
-  private final RunHistory runs;
+  private final ReadTracker tracker;
+  private final OutcomeLog outcomes;
   private final Listener listener;
   private final TaskTimers timers;
   private final HintCache hintCache;
@@ -89,27 +71,26 @@ final class TaskTable implements InputPublisher.Repairs {
   private final Long2IntOpenHashMap waiterCounts = new Long2IntOpenHashMap();
   private final SetMultimap<FunctionState, Task> tasksWithoutWorker =
       Multimaps.newSetMultimap(new HashMap<>(), ReferenceLinkedOpenHashSet::new);
-  // Also holds the FAILED tasks whose retry is queued.
-  private final ReferenceLinkedOpenHashSet<Task> inactiveTasks = new ReferenceLinkedOpenHashSet<>();
+  // In the order of idleNanos. Also holds the FAILED tasks whose retry is queued.
+  private final SequencedSet<Task> idleTasks = new ReferenceLinkedOpenHashSet<>();
+  // The WAITING tasks whose inputs are making progress.
+  private final SequencedSet<Task> waitingTasks = new ReferenceLinkedOpenHashSet<>();
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
-  // The number of tasks that have an attempt, by function name.
-  private final Multiset<String> attemptCounts = HashMultiset.create();
+  private int attemptCount;
 
   TaskTable(
       LeaderTerm term,
       CauseTable causes,
       TaskQueue queue,
-      WorkerPool workers,
-      DependencyIndex index,
-      RunHistory runs,
+      ReadTracker tracker,
+      OutcomeLog outcomes,
       MemoryAdmission admission,
       Listener listener) {
     this.term = term;
     this.causes = causes;
     this.queue = queue;
-    this.workers = workers;
-    this.index = index;
-    this.runs = runs;
+    this.tracker = tracker;
+    this.outcomes = outcomes;
     this.listener = listener;
     this.timers = new TaskTimers(term.loop());
     this.failureMessages = new FailureMessages(admission.getBudgets());
@@ -128,50 +109,34 @@ final class TaskTable implements InputPublisher.Repairs {
     return new LongArrayList(tasks.keySet());
   }
 
-  /**
-   * Returns the task of a fact, after creating it if the fact's latest {@code record} is stale.
-   * {@code suspectHash} is the key that has probably changed.
-   */
-  @Nullable Task ensureTask(FactRecord record, long suspectHash) {
-    Task task = tasks.get(record.getHash());
-    if (task != null) {
-      dropStaleAttempt(task);
-      return task;
-    }
-    return term.store().isCurrent(record, suspectHash) ? null : createTask(record, suspectHash);
-  }
-
-  private Task createTask(FactRecord record, long suspectHash) {
-    // The reverse index also yields facts that another key made stale.
-    boolean isSharedCause =
-        suspectHash != StaleFinder.UNKNOWN_KEY && !CauseTable.isKey(suspectHash);
-    Cause cause =
-        causes.getCause(
-            isSharedCause ? suspectHash : record.findCause(suspectHash, term.evidence()));
-    FunctionState function = workers.getFunction(record.getFunction());
-    Task task = new Task(record, function, cause, term.loop().getNanoTime());
+  /** The caller must queue the task, or give it another state. */
+  void addTask(Task task) {
     tasks.put(task.hash, task);
-    if (suspectHash != StaleFinder.DEFINITION_KEY) {
-      runs.addInheritedFact(record);
-    }
-    function.addStaleCount(1);
-    causes.addTaskCount(cause, 1);
+    task.function.addStaleCount(1);
+    causes.addTaskCount(task.cause, 1);
+    causes.addActiveCount(task.cause, 1);
+    task.isActive = true;
     task.isAwaited = isAwaited(task.hash);
-    task.readLevel = getReadLevel(task.hash);
-    enqueue(task, false);
-    return task;
   }
 
-  private byte getReadLevel(long hash) {
+  void restoreReads(Task task, RunOutcome outcome, @Nullable List<InputRef> hints) {
+    tracker.transferReads(task, RunOutcomes.getReads(outcome));
+    task.areReadsIncomplete = outcome.getIsIncomplete();
+    if (hints != null) {
+      setHints(task, hints);
+    }
+  }
+
+  void restoreAttempt(Task task, Attempt attempt, @Nullable String failure) {
+    task.attempt = attempt;
+    attemptCount++;
+    attempt.failure = failureMessages.replaceMessage(null, failure);
+    task.function.addFailedCount(failure == null ? 0 : 1);
+  }
+
+  byte getReadLevel(long hash) {
     int level = Integer.SIZE - Integer.numberOfLeadingZeros(listener.getReadCount(hash));
     return (byte) Math.min(level, Repair.MAX_READ_LEVEL);
-  }
-
-  /** Notes that a key that the task depends on has changed, so that its next write is held. */
-  void recordChange(Task task, long keyHash) {
-    if (CauseTable.isKey(keyHash)) {
-      causes.linkCauses(causes.getCause(keyHash), task.cause);
-    }
   }
 
   /** Ends a task that has no lease. */
@@ -184,55 +149,36 @@ final class TaskTable implements InputPublisher.Repairs {
     task.function.addStaleCount(-1);
     causes.addTaskCount(task.cause, -1);
     tasks.remove(task.hash);
-    runs.removeFact(task.hash);
+    tracker.clearReads(task);
     hintCache.removeHints(task);
+  }
+
+  /** Ends a task that a status row has replaced. */
+  void releaseTask(Task task) {
+    tracker.transferReads(task, Closure.EMPTY);
+    remove(task);
   }
 
   /** Returns the number of queued tasks that would take as much heap as these tasks. */
   int getWeightedCount() {
-    return tasks.size()
-        + (HeapBudgets.ATTEMPTED_TASK_WEIGHT - 1) * attemptCounts.size()
-        + HeapBudgets.CAUSE_WEIGHT * causes.getUsedCauseCount();
+    return tasks.size() + (HeapBudgets.ATTEMPTED_TASK_WEIGHT - 1) * attemptCount;
   }
 
-  /** Like {@link #getWeightedCount()}, for one function's tasks without their causes. */
-  long getWeightedCount(String function) {
-    return workers.getStaleCount(function)
-        + (HeapBudgets.ATTEMPTED_TASK_WEIGHT - 1L) * attemptCounts.count(function);
+  int getAwaitedCount() {
+    return waiterCounts.size();
   }
 
-  int getActiveCount() {
-    return tasks.size() - inactiveTasks.size();
+  SequencedSet<Task> getIdleTasks() {
+    return idleTasks;
   }
 
-  /** Returns the tasks that are FAILED or blocked in turn, or null if there is none. */
-  @Nullable Task selectInactiveTask() {
-    if (inactiveTasks.isEmpty()) {
-      return null;
-    }
-    Task task = inactiveTasks.first();
-    inactiveTasks.addAndMoveToLast(task);
-    return task;
+  SequencedSet<Task> getWaitingTasks() {
+    return waitingTasks;
   }
 
-  /** Ends an inactive task whose fact stays stale. */
-  void evictTask(Task task) {
-    runs.logEvictedRuns(task, findSettledRevision(task));
-    remove(task);
-  }
-
-  /** Returns a revision at which the task had failed or was blocked by an input, or 0. */
-  private long findSettledRevision(Task task) {
-    long revision = term.evidence().getRevision();
-    Attempt attempt = task.attempt;
-    if (attempt == null || !term.store().getSegments().isCurrent(attempt.closure)) {
-      return 0;
-    }
-    if (attempt.causeInput != null) {
-      return attempt.causeRevision;
-    }
-    boolean isBlocked = task.inputWait != null && task.inputWait.getBlocker().isBlocked();
-    return attempt.failure != null || isBlocked ? revision : 0;
+  /** Tells the fact's readers of a change of its status row. */
+  void publishStatus(long factHash) {
+    listener.onStatusChange(factHash);
   }
 
   void setHints(Task task, List<InputRef> hints) {
@@ -275,10 +221,13 @@ final class TaskTable implements InputPublisher.Repairs {
         listener.onStatusChange(task.hash);
       }
     }
-    if (task.state != Task.State.DONE && (!isActive || (task.isQueued() && task.isRetry()))) {
-      inactiveTasks.add(task);
-    } else if (!inactiveTasks.isEmpty()) {
-      inactiveTasks.remove(task);
+    idleTasks.remove(task);
+    waitingTasks.remove(task);
+    boolean isIdle =
+        task.state != Task.State.DONE && (!isActive || (task.isQueued() && task.isRetry()));
+    if (isIdle || task.state == Task.State.WAITING) {
+      task.idleNanos = term.loop().getNanoTime();
+      (isIdle ? idleTasks : waitingTasks).add(task);
     }
   }
 
@@ -304,8 +253,7 @@ final class TaskTable implements InputPublisher.Repairs {
     return waiterCounts.containsKey(hash);
   }
 
-  @Override
-  public void updateWaiterCount(long hash, int delta) {
+  void updateWaiterCount(long hash, int delta) {
     if (waiterCounts.addTo(hash, delta) + delta == 0) {
       waiterCounts.remove(hash);
     }
@@ -323,12 +271,7 @@ final class TaskTable implements InputPublisher.Repairs {
     }
   }
 
-  /** Applies the fact's present read count to its task. */
-  void recordRead(Task task) {
-    raisePriority(task, getReadLevel(task.hash), task.isExpedited);
-  }
-
-  private void raisePriority(Task task, int readLevel, boolean isExpedited) {
+  void raisePriority(Task task, int readLevel, boolean isExpedited) {
     boolean isRaised = readLevel > task.readLevel || isExpedited != task.isExpedited;
     task.readLevel = (byte) Math.max(task.readLevel, readLevel);
     if (isRaised && task.isQueued()) {
@@ -336,42 +279,10 @@ final class TaskTable implements InputPublisher.Repairs {
     }
   }
 
-  @Override
-  public void requestRepair(FactRecord record, InputRequest request, InputUpdate.Builder update) {
-    // Read before ensureTask checks the attempt's closure.
-    long revision = term.evidence().getRevision();
-    Task task = ensureTask(record, StaleFinder.UNKNOWN_KEY);
-    if (task == null) {
-      return;
-    }
-    raisePriority(task, request.getReadLevel(), true);
-    listener.onTaskRequested(task);
-    Attempt attempt = task.attempt;
-    if (attempt != null && attempt.failure != null) {
-      // A fact that failed through its own input passes on the original cause.
-      String prefix =
-          attempt.requiredInputs.isEmpty() ? "input " + record.getKeyText() + " failed: " : "";
-      update.setStatus(InputStatus.INPUT_STATUS_FAILED).setFailureMessage(prefix + attempt.failure);
-      runs.describeReads(record, update);
-    } else if (!task.isActive || task.isTooSlow() || listener.isStalled(task)) {
-      if (attempt != null && task.inputWait != null) {
-        update.setUndefinedFactHash(attempt.undefinedFactHash);
-      }
-      runs.describeReads(record, update.setStatus(InputStatus.INPUT_STATUS_BLOCKED));
-    }
-    if (attempt != null && (attempt.failure != null || update.getUndefinedFactHash() != 0)) {
-      update.setCauseRevision(attempt.causeInput == null ? revision : attempt.causeRevision);
-      if (attempt.causeInput != null) {
-        update.setOriginRevision(Math.min(revision, attempt.causeInput.getOriginRevision()));
-      }
-      listener.onCauseRequested(task, request.getMinCauseRevision());
-    }
-  }
-
   /** The task's result was rejected, because {@code changedHash} had changed. */
   void recordSupersededRun(Task task, long changedHash) {
     task.getOrCreateHistory().preemptionCount = 0;
-    recordChange(task, changedHash);
+    causes.recordChange(changedHash, task.cause);
     listener.onMiss(task);
   }
 
@@ -396,46 +307,30 @@ final class TaskTable implements InputPublisher.Repairs {
   }
 
   /** Records what an unsuccessful run read, keeping the counts of earlier runs. */
-  Attempt recordAttempt(Task task, Computation computation, LongSet requiredInputs) {
+  Attempt recordAttempt(Task task, Computation computation, List<InputRef> requestedInputs) {
     computation.addTo(closureBuilder);
     Closure closure = closureBuilder.takeClosure();
     FactRecord record = task.record != null ? task.record : term.log().getLatest(task.hash);
     Attempt attempt = task.attempt == null ? new Attempt(closure) : task.attempt;
-    Closure indexedClosure = omitCommittedKeys(closure, record);
-    index.indexFact(task.hash, attempt.indexedClosure, indexedClosure);
-    attempt.indexedClosure = indexedClosure;
     attempt.closure = closure;
-    attempt.requiredInputs = requiredInputs;
+    attempt.setRequestedInputs(requestedInputs);
     attempt.firstRevision = computeFirstRevision(record, computation);
     attempt.undefinedFactHash = 0;
-    attempt.isBatchRead = false;
-    attempt.batchKeys = null;
-    attempt.blockedBatchKeys = ReadKeys.getDefaultInstance();
-    attempt.areInputsOmitted = false;
-    if (task.attempt == null) {
-      attemptCounts.add(task.function.getName());
-    }
+    attemptCount += task.attempt == null ? 1 : 0;
     task.attempt = attempt;
-    runs.recordRequiredInputs(task, requiredInputs);
+    tracker.addReads(task, closure);
     setFailure(task, null);
     return attempt;
   }
 
-  /** Returns {@code closure} without the entries that the commit of {@code record} has too. */
-  private Closure omitCommittedKeys(Closure closure, @Nullable FactRecord record) {
-    if (record == null || !record.isCommitted()) {
-      return closure;
-    }
-    Closure committed = closureBuilder.expandClosure(record);
-    for (int position = 0; position < closure.getEntryCount(); position++) {
-      if (committed.findEntry(closure.getHash(position)) < 0) {
-        closureBuilder.addEntry(closure.getHash(position), 0);
-      }
-    }
-    for (int position = 0; position < closure.getSegmentCount(); position++) {
-      closureBuilder.addSegment(closure.getSegmentId(position));
-    }
-    return closureBuilder.getSize() == 0 ? Closure.EMPTY : closureBuilder.takeClosure();
+  /**
+   * The task's own run has failed. {@code areInputsOmitted} from its closure for lack of memory.
+   */
+  void recordFailedRun(Task task, Attempt attempt, String message, boolean areInputsOmitted) {
+    attempt.closure = tracker.shareClosure(attempt.closure, true);
+    tracker.settleReads(task, attempt.closure, areInputsOmitted);
+    setFailure(task, message);
+    outcomes.tryLogOutcome(task);
   }
 
   private long computeFirstRevision(@Nullable FactRecord record, Computation computation) {
@@ -457,47 +352,41 @@ final class TaskTable implements InputPublisher.Repairs {
     }
   }
 
-  /** The task's lease has ended without a commit. */
+  /** The lease of a fact without a value has ended without a commit. */
   void recordUnsettledRun(Task task, Computation computation) {
-    runs.recordUnsettledRun(task, computation);
+    computation.addTo(closureBuilder);
+    tracker.addReads(task, closureBuilder.takeClosure());
   }
 
-  /** Like {@link #recordUnsettledRun}, for a run whose closure does not fit in memory. */
-  void recordOmittedRun(Task task) {
-    runs.recordOmittedRun(task);
-  }
-
-  /** The task's last run asked for {@code blocker}, which is FAILED, undefined or blocked. */
-  void recordBlockedRun(Task task, Attempt attempt, RequestedInput blocker) {
-    if (runs.recordBlockedRun(task, attempt, blocker)) {
-      listener.onStatusChange(task.hash);
-    }
-  }
-
-  /** Adds the task's attempt, if it has one, to an index that has been cleared. */
-  void indexAttempt(Task task) {
-    if (task.attempt != null) {
-      index.indexFact(task.hash, null, task.attempt.indexedClosure);
-    }
-  }
-
-  /** Forgets a failure whose inputs have changed, and ends the task's backoff or wait. */
-  void dropStaleAttempt(Task task) {
+  /**
+   * Forgets a failure whose inputs have changed, and ends the task's backoff or wait. Returns
+   * whether it has queued the task.
+   */
+  boolean dropStaleAttempt(Task task) {
     if (task.attempt != null && !term.store().getSegments().isCurrent(task.attempt.closure)) {
       dropAttempt(task);
       if (task.state != Task.State.LEASED && task.state != Task.State.NO_WORKER) {
         enqueue(task, false);
+        return true;
       }
     }
+    return false;
   }
 
   private void dropAttempt(Task task) {
     if (task.attempt != null) {
-      index.indexFact(task.hash, task.attempt.indexedClosure, null);
       setFailure(task, null);
       task.attempt = null;
-      attemptCounts.remove(task.function.getName());
+      attemptCount--;
     }
+  }
+
+  /** The required inputs of the task are VALID, so it no longer has what it inherited from them. */
+  void endRestoredWait(Task task, Attempt attempt) {
+    attempt.isRestored = false;
+    attempt.cycleFailure = null;
+    setUndefinedFact(task, attempt, 0);
+    setFailure(task, null);
   }
 
   /** Only a task with an attempt can have a failure. */
@@ -512,7 +401,6 @@ final class TaskTable implements InputPublisher.Repairs {
       task.function.addFailedCount((failure == null ? 0 : 1) - (previous == null ? 0 : 1));
       if (failure != null) {
         withdrawValue(task, attempt);
-        runs.recordFailure(task, attempt);
       }
       listener.onStatusChange(task.hash);
     }
@@ -553,8 +441,13 @@ final class TaskTable implements InputPublisher.Repairs {
   /** Retries the task after a delay that doubles with {@code count}, or when its inputs change. */
   void backOff(Task task, int count) {
     long delay = Math.min(MAX_BACKOFF_NANOS, FIRST_BACKOFF_NANOS << Math.min(count - 1, 20));
+    backOffUntil(task, term.loop().getNanoTime() + delay / 2 + term.random().nextLong(delay));
+  }
+
+  void backOffUntil(Task task, long retryNanos) {
     setState(task, Task.State.BACKOFF);
-    timers.addTimer(task, delay / 2 + term.random().nextLong(delay), () -> enqueue(task, false));
+    task.retryNanos = retryNanos;
+    timers.addTimer(task, retryNanos - term.loop().getNanoTime(), () -> enqueue(task, false));
     dropStaleAttempt(task);
   }
 

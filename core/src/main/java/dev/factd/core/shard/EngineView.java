@@ -9,7 +9,6 @@ import dev.factd.protocol.LookupResult;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a leader's repairs to its lookups and its inspector. Runs on the shard loop. */
@@ -68,8 +67,8 @@ final class EngineView implements RepairEngine, RepairView {
   }
 
   @Override
-  public boolean hasSkippedFacts() {
-    return leader.repairs.getFinder().hasSkippedFacts();
+  public boolean hasUnloggedRuns() {
+    return leader.repairs.getDescriber().hasUnloggedRuns();
   }
 
   @Override
@@ -78,28 +77,13 @@ final class EngineView implements RepairEngine, RepairView {
   }
 
   @Override
-  public boolean hasRepairs() {
-    return leader.repairs.hasTasks();
-  }
-
-  @Override
-  public OptionalLong findValidatedRevision(long factHash) {
-    return leader.repairs.findValidatedRevision(factHash);
-  }
-
-  @Override
-  public boolean hasAllReplicas() {
-    return leader.repairs.hasAllReplicas();
-  }
-
-  @Override
-  public Map<Integer, Long> getReplicaVersions() {
-    return leader.repairs.getReplicaVersions();
+  public int getRepairCount() {
+    return leader.repairs.getRepairCount();
   }
 
   @Override
   public Map<Integer, Long> pollInputVersions(long factHash) {
-    return leader.repairs.pollInputVersions(factHash);
+    return leader.repairs.getDescriber().pollInputVersions(factHash);
   }
 
   @Override
@@ -109,12 +93,12 @@ final class EngineView implements RepairEngine, RepairView {
 
   @Override
   public RunReads getRunReads(FactRecord record) {
-    return leader.repairs.getRunReads(record);
+    return leader.repairs.getDescriber().getRunReads(record);
   }
 
   @Override
   public LongArrayList copyRunHashes() {
-    return leader.repairs.copyRunHashes();
+    return leader.repairs.getDescriber().copyRunHashes();
   }
 
   @Override
@@ -126,6 +110,6 @@ final class EngineView implements RepairEngine, RepairView {
 
   @Override
   public RepairView.@Nullable Repair findRepair(long factHash) {
-    return leader.repairs.findRepair(factHash, getBlockingSubscription());
+    return leader.repairs.getDescriber().findRepair(factHash, getBlockingSubscription());
   }
 }

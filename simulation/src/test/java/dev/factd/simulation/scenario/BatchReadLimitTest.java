@@ -7,7 +7,6 @@ import static dev.factd.simulation.scenario.Inspections.listDependents;
 import static dev.factd.simulation.scenario.Inspections.listKeys;
 import static dev.factd.simulation.scenario.Inspections.selectDependents;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.memory.HeapBudgets;
@@ -15,12 +14,10 @@ import dev.factd.protocol.Change;
 import dev.factd.protocol.Notice;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A total reads its inputs at once and is blocked by the first, on a node with a small heap. */
 class BatchReadLimitTest {
@@ -134,9 +131,6 @@ class BatchReadLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "At the task limit, a blocked batch read requests no further input",
-      withExceptions = OpenBugException.class)
   void totalIsWithdrawnWhenAnInputThatItCannotRequestNeedsADeletedFact() {
     try (TestCluster context = new TestCluster(1)) {
       ManualWorker worker = startBatchWorker(context);
@@ -158,7 +152,7 @@ class BatchReadLimitTest {
       Notice notice = context.collectNotices("total").getLast();
       setHeapBytes(context, LARGE_HEAP_BYTES);
       assertThat(context.collectNotices("total").getLast().getIsWithdrawn()).isTrue();
-      assertBugIsFixed(() -> assertThat(notice.getIsWithdrawn()).isTrue());
+      assertThat(notice.getIsWithdrawn()).isTrue();
     }
   }
 

@@ -3,7 +3,6 @@ package dev.factd.simulation.scenario;
 import static dev.factd.simulation.scenario.HeapBudgetTest.setHeapBytes;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.NodeConfig;
@@ -17,14 +16,12 @@ import dev.factd.simulation.client.Worker;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.runtime.Network;
-import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wait judges an evicted fact by the status that the eviction has logged. */
 class EvictedFactWaitTest {
@@ -68,9 +65,6 @@ class EvictedFactWaitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "After a sweep, a key without a row may have been deleted",
-      withExceptions = OpenBugException.class)
   void sweepOfAnUnrelatedTombstoneDoesNotDelayALaterWait() {
     try (TestCluster context = startWithFrequentSweeps(1)) {
       long revision = failQuotes(context);
@@ -80,7 +74,7 @@ class EvictedFactWaitTest {
 
       RepairProgress progress = waitForRepairs(context, revision, 5_000);
 
-      assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+      assertThat(progress.getIsDone()).isTrue();
     }
   }
 
@@ -174,9 +168,6 @@ class EvictedFactWaitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A FAILED input is evicted while its reader runs, and repeats its own inputs' runs",
-      withExceptions = OpenBugException.class)
   void failureSpreadsThroughChainsBeyondTheLimitWithinFiveSeconds() {
     try (TestCluster context = new TestCluster(1)) {
       List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), INVALID_VALUE));
@@ -196,7 +187,7 @@ class EvictedFactWaitTest {
 
       RepairProgress progress = failChains(context);
 
-      assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+      assertThat(progress.getIsDone()).isTrue();
     }
   }
 
@@ -231,15 +222,12 @@ class EvictedFactWaitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A leader takes a pause of 1 s between two polls for the start of another wait",
-      withExceptions = OpenBugException.class)
   void slowPollsLetAnUnrelatedWaitEndWhileWritesGoOn() {
     assertThat(pollUnrelatedWait(500).getIsDone()).isTrue();
 
     RepairProgress progress = pollUnrelatedWait(1_500);
 
-    assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+    assertThat(progress.getIsDone()).isTrue();
   }
 
   /** Polls until the wait ends, or for two retries of the evicted facts. */
@@ -320,9 +308,6 @@ class EvictedFactWaitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a local replica shows that the input of an evicted fact has not committed",
-      withExceptions = OpenBugException.class)
   void evictedReadersOfAnInputWithoutALocalReplicaLetAnUnrelatedWaitEnd() {
     try (TestCluster context = TestCluster.startWithShardOnEachNode(1, 2)) {
       evictReadersOfBlockedCost(context);
@@ -330,14 +315,11 @@ class EvictedFactWaitTest {
       RepairProgress progress =
           waitForRepairs(context, context.putEvidence("other", 1).getRevision(), 35_000);
 
-      assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+      assertThat(progress.getIsDone()).isTrue();
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a retry shows that an evicted fact is still blocked",
-      withExceptions = OpenBugException.class)
   void evictedReadersOfABlockedInputDoNotDelayAnUnrelatedWait() {
     try (TestCluster context = new TestCluster(1, 2)) {
       evictReadersOfBlockedCost(context);
@@ -345,7 +327,7 @@ class EvictedFactWaitTest {
       RepairProgress progress =
           waitForRepairs(context, context.putEvidence("other", 1).getRevision(), 5_000);
 
-      assertBugIsFixed(() -> assertThat(progress.getIsDone()).isTrue());
+      assertThat(progress.getIsDone()).isTrue();
     }
   }
 

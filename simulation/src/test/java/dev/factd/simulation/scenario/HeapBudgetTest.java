@@ -60,8 +60,8 @@ class HeapBudgetTest {
       context.writeChange(Change.newBuilder().setDeleteEvidence("rate").build());
       context.runFor(3_000);
 
-      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(2 * MAX_TASK_COUNT);
-      assertThat(getLeaderStatus(context).getIsScanning()).isTrue();
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(2 * MAX_TASK_COUNT);
+      assertThat(getLeaderStatus(context).getStaleCount()).isEqualTo(keys.size());
       assertThat(context.getStatus(0).getTombstoneCount()).isZero();
       assertThat(keys.subList(keys.size() - lookupCount, keys.size()))
           .allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_STALE);
@@ -86,7 +86,7 @@ class HeapBudgetTest {
 
       keys.forEach(key -> context.putEvidence("rate/" + key, 1));
 
-      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(MAX_TASK_COUNT / 3);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(MAX_TASK_COUNT / 3);
       context.startWorker();
       context.runFor(3_000);
       assertThat(keys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2);
@@ -110,7 +110,7 @@ class HeapBudgetTest {
       context.putEvidence("rate", 1);
       context.runFor(1_000);
 
-      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(MAX_TASK_COUNT * 2 / 3);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(MAX_TASK_COUNT * 2 / 3);
     }
   }
 
@@ -152,7 +152,7 @@ class HeapBudgetTest {
       context.putEvidence("vat", 1);
       context.runFor(2_000);
 
-      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(10 * MAX_TASK_COUNT);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(10 * MAX_TASK_COUNT);
       assertThat(taxKeys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2);
     }
   }

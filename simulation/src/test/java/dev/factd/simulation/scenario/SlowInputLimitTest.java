@@ -8,19 +8,16 @@ import static dev.factd.simulation.scenario.Inspections.listKeys;
 import static dev.factd.simulation.scenario.Inspections.selectDependents;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.protocol.ResultKind;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Many runs ask for an input whose repair is slow. Their tasks fit into the limit only until then.
@@ -41,7 +38,7 @@ class SlowInputLimitTest {
       long revision = context.putEvidence("mode", 1).getRevision();
 
       assertThat(waitForRepairs(context, revision, 2_000).getStaleCount()).isEqualTo(keys.size());
-      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(MAX_TASK_COUNT / 5);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(MAX_TASK_COUNT / 5);
       modelWorker.commitJob(modelWorker.takeJob());
       context.runFor(2_000);
       assertThat(keys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2);
@@ -67,9 +64,6 @@ class SlowInputLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The reserves of many functions together fill the highest level",
-      withExceptions = OpenBugException.class)
   void readersOfManyFunctionsLeaveRoomForAnotherFunction() {
     try (TestCluster context = startCluster(1)) {
       startModelWorker(context);
@@ -87,7 +81,7 @@ class SlowInputLimitTest {
       context.putEvidence("vat", 1);
 
       int noticeCount = context.collectNotices("fee").size();
-      assertBugIsFixed(() -> assertThat(noticeCount).isEqualTo(2));
+      assertThat(noticeCount).isEqualTo(2);
     }
   }
 
@@ -129,15 +123,12 @@ class SlowInputLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The waiting tasks of a few chains fill the limit, and leave the slots idle",
-      withExceptions = OpenBugException.class)
   void deepChainsBeyondTheLimitTakeAtMostTwiceAsLong() {
     long unlimitedMillis = measureChainMillis(100_000);
 
     long limitedMillis = measureChainMillis(MAX_TASK_COUNT);
 
-    assertBugIsFixed(() -> assertThat(limitedMillis).isLessThan(2 * unlimitedMillis));
+    assertThat(limitedMillis).isLessThan(2 * unlimitedMillis);
   }
 
   /** Returns the time until the first commits of 16 chains of 100 facts. */

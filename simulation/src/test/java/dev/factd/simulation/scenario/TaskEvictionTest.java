@@ -9,9 +9,7 @@ import static dev.factd.simulation.scenario.Inspections.listDependents;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import dev.factd.core.memory.HeapBudgets;
@@ -24,13 +22,11 @@ import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More facts are FAILED or blocked than a node may have tasks. */
 class TaskEvictionTest {
@@ -51,7 +47,7 @@ class TaskEvictionTest {
       context.runFor(3_000);
 
       assertThat(keys).allMatch(key -> getLastNotice(context, key).getIsWithdrawn());
-      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(2 * MAX_TASK_COUNT);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(2 * MAX_TASK_COUNT);
       assertThat(waitForPut(context, "other", 1)).isEqualTo(DONE);
       keys.stream().limit(10).forEach(key -> context.waitForStatus(key, FACT_STATUS_FAILED));
       assertThat(waitForPut(context, "rate", 2)).isEqualTo(DONE);
@@ -83,7 +79,7 @@ class TaskEvictionTest {
     }
   }
 
-  /** A first definition is no revision, so only the periodic pass finds the evicted facts. */
+  /** A first definition is no revision. */
   @Test
   void evictedFactsAreRepairedAfterTheirInputIsDefined() {
     try (TestCluster context = new TestCluster(1)) {
@@ -97,7 +93,7 @@ class TaskEvictionTest {
       context.runFor(3_000);
 
       context.defineFact("cost");
-      context.runFor(35_000);
+      context.runFor(1_000);
 
       assertThat(keys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 1);
     }
@@ -127,7 +123,6 @@ class TaskEvictionTest {
     }
   }
 
-  /** Each fact reads itself, so no task can be evicted. */
   @Test
   void cyclesTakeNoMoreTasksThanTheLimit() {
     try (TestCluster context = new TestCluster(1)) {
@@ -141,12 +136,14 @@ class TaskEvictionTest {
 
       context.runFor(20_000);
 
-      assertThat(getLeaderStatus(context).getStaleCount()).isBetween(1L, 2L * MAX_TASK_COUNT);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThanOrEqualTo(2L * MAX_TASK_COUNT);
+      assertThat(getLeaderStatus(context).getFunctions(0).getFailedCount())
+          .isEqualTo(4 * MAX_TASK_COUNT);
     }
   }
 
   @Test
-  void waitCountsALowerBoundOfManyDependentsWithoutATask() {
+  void waitCountsManyDependentsWithoutATask() {
     try (TestCluster context = new TestCluster(1)) {
       List<String> keys = commitQuotes(context, 3_000);
       context.functionVersions.put(FUNCTION, 2);
@@ -155,8 +152,7 @@ class TaskEvictionTest {
 
       RepairProgress progress = waitForRepairs(context, revision, 1_000);
 
-      assertThat(progress.getIsScanning()).isTrue();
-      assertThat(progress.getStaleCount()).isBetween(1_024L, 2_999L);
+      assertThat(progress.getStaleCount()).isEqualTo(keys.size());
       assertThat(waitForPut(context, "other", 1)).isEqualTo(DONE);
       context.functionVersions.put(FUNCTION, 1);
       assertThat(waitForRepairs(context, revision, 20_000)).isEqualTo(DONE);
@@ -234,7 +230,7 @@ class TaskEvictionTest {
       context.runFor(3_000);
 
       assertThat(keys).allMatch(key -> getLastNotice(context, key).getIsWithdrawn());
-      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(MAX_TASK_COUNT / 3);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(MAX_TASK_COUNT / 3);
     }
   }
 
@@ -321,7 +317,7 @@ class TaskEvictionTest {
       long revision = context.waitFor(context.getApi(0).write(request)).getRevision();
 
       assertThat(waitForRepairs(context, revision, 1_000).getStaleCount()).isEqualTo(keys.size());
-      assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(2 * MAX_TASK_COUNT);
+      assertThat(getLeaderStatus(context).getTaskCount()).as("%s", getLeaderStatus(context)).isLessThan(2 * MAX_TASK_COUNT);
       idleWorker.close();
       context.startWorker();
       assertThat(waitForRepairs(context, revision, 10_000)).isEqualTo(DONE);
@@ -351,7 +347,7 @@ class TaskEvictionTest {
       for (int step = 0; step < 100; step++) {
         context.lookupFact(0, "sum");
         context.runFor(50);
-        assertThat(getLeaderStatus(context).getStaleCount()).isLessThan(6 * MAX_TASK_COUNT);
+        assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(6 * MAX_TASK_COUNT);
       }
       assertThat(waitForRepairs(context, revision, 15_000)).isEqualTo(DONE);
     }
@@ -400,8 +396,7 @@ class TaskEvictionTest {
           worker.sendResult(worker.takeJob().createResultRequest(ResultKind.RESULT_KIND_FAIL)));
       context.waitForStatus("cost", FACT_STATUS_FAILED);
       context.runFor(1_000);
-      assertThatThrownBy(() -> listDependents(context, KEY_KIND_EVIDENCE, "rate"))
-          .hasMessageContaining("cannot tell");
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "rate")).containsAll(keys);
 
       long revision = context.putEvidence("rate", 2).getRevision();
       worker.close();
@@ -534,9 +529,6 @@ class TaskEvictionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The task of an evicted input has no backoff when a reader requests it again",
-      withExceptions = OpenBugException.class)
   void failedInputKeepsItsBackoffWhileItsReadersExceedTheLimit() {
     try (TestCluster context = new TestCluster(1)) {
       for (int index = 0; index < 600; index++) {
@@ -550,7 +542,7 @@ class TaskEvictionTest {
       context.runFor(60_000);
 
       int runCount = countLeases(context, "quote/0") - earlierRunCount;
-      assertBugIsFixed(() -> assertThat(runCount).isLessThanOrEqualTo(4));
+      assertThat(runCount).isLessThanOrEqualTo(4);
     }
   }
 

@@ -13,7 +13,6 @@ import static dev.factd.simulation.scenario.Inspections.setVersion;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -28,12 +27,10 @@ import dev.factd.simulation.client.Job;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which facts a wait covers, and which facts are listed as the dependents of a key. */
 class WaitCoverageTest {
@@ -201,17 +198,17 @@ class WaitCoverageTest {
   }
 
   @SeededTest
-  void newLeaderWaitsForFactsWhoseReadsItLacks(long seed) {
-    checkWaitOnNewLeader(seed, 600, true);
+  void newLeaderWaitsForFactsBehindAnInputWithManyKeys(long seed) {
+    checkWaitOnNewLeader(seed, 600);
   }
 
   @SeededTest
   void newLeaderWaitsForFactsWhoseLoggedRunsReadTheKey(long seed) {
-    checkWaitOnNewLeader(seed, 0, false);
-    checkWaitOnNewLeader(seed, 100, false);
+    checkWaitOnNewLeader(seed, 0);
+    checkWaitOnNewLeader(seed, 100);
   }
 
-  private static void checkWaitOnNewLeader(long seed, int extraCount, boolean isUnknown) {
+  private static void checkWaitOnNewLeader(long seed, int extraCount) {
     try (TestCluster context = new TestCluster(seed)) {
       failBasket(context, createFailingProgram(RATE, extraCount));
       deployWorkerVersion(context, UNUSED_VERSION);
@@ -222,7 +219,7 @@ class WaitCoverageTest {
 
       assertThat(listAll(context, selectPossibleDependents("rate")).getFactsList())
           .extracting(ListedFact::getKey, ListedFact::getIsDependenceUnknown)
-          .containsExactlyInAnyOrder(tuple("price", false), tuple("basket", isUnknown));
+          .containsExactlyInAnyOrder(tuple("price", false), tuple("basket", false));
       assertThat(waitForRepairs(context, revision, 1_000).getStaleCount()).isEqualTo(2);
       context.functionVersions.put(FUNCTION, 1);
       assertThat(waitForRepairs(context, revision, 30_000)).isEqualTo(DONE);
@@ -360,7 +357,7 @@ class WaitCoverageTest {
   @Test
   void listingFailsWhileTheDependenceOfAMatchingFactIsUnknown() {
     try (TestCluster context = new TestCluster(1)) {
-      failBasket(context, createFailingProgram(RATE, 600));
+      failBasketDuringAShortage(context);
       ListFactsRequest request = selectDependents(KEY_KIND_EVIDENCE, "other").build();
 
       for (boolean omitsFacts : List.of(false, true)) {
@@ -369,7 +366,9 @@ class WaitCoverageTest {
       }
       assertThat(listKeys(context, request.toBuilder().setPrefix("price"))).isEmpty();
 
-      assertWaitCovers(context, Writer.createPut("rate", 2), "basket");
+      WideRunMemoryTest.setUsedPercent(context, 50);
+      context.putEvidence("rate", 2);
+      context.waitUntilValid("basket");
       assertThat(listKeys(context, request.toBuilder())).isEmpty();
     }
   }
@@ -377,11 +376,31 @@ class WaitCoverageTest {
   @Test
   void groupsSeparateTheFactsWhoseDependenceIsUnknown() {
     try (TestCluster context = new TestCluster(1)) {
-      failBasket(context, createFailingProgram(RATE, 600));
+      failBasketDuringAShortage(context);
 
       assertThat(listAll(context, selectPossibleDependents("other")).getGroupsList())
           .extracting(FactGroup::getExampleKey, FactGroup::getIsDependenceUnknown)
           .containsExactly(tuple("basket", true));
+    }
+  }
+
+  /** The nodes lack the memory for the keys of the basket's run. */
+  private static void failBasketDuringAShortage(TestCluster context) {
+    context.putEvidence("rate", INVALID_VALUE);
+    context.defineFact("basket", createFailingProgram(RATE, 600));
+    WideRunMemoryTest.setUsedPercent(context, 95);
+    context.startWorker();
+    context.waitForStatus("basket", FACT_STATUS_FAILED);
+  }
+
+  @Test
+  void dependenceBehindAFailedInputWithManyKeysIsKnown() {
+    try (TestCluster context = new TestCluster(1)) {
+      failBasket(context, createFailingProgram(RATE, 600));
+
+      assertThat(listKeys(context, selectPossibleDependents("other"))).isEmpty();
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "fee599"))
+          .containsExactlyInAnyOrder("price", "basket");
     }
   }
 
@@ -435,16 +454,13 @@ class WaitCoverageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A FAILED input passes at most 256 of its keys on to its readers",
-      withExceptions = OpenBugException.class)
   void factBehindAnInputWithManyKeysBlocksNoUnrelatedWaitAfterAnElection() {
     try (TestCluster context = new TestCluster(1)) {
       failBasket(context, createFailingProgram(RATE, 600));
       replaceLeaderWithoutWorker(context);
 
       RepairProgress progress = waitForPut(context, "other");
-      assertBugIsFixed(() -> assertThat(progress).isEqualTo(DONE));
+      assertThat(progress).isEqualTo(DONE);
     }
   }
 

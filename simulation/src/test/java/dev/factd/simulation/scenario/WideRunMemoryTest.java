@@ -8,13 +8,11 @@ import dev.factd.protocol.Notice;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.RepairState;
 import dev.factd.protocol.ShardStatus;
-import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,7 +113,7 @@ class WideRunMemoryTest {
 
   /** A sixteenth of the heap holds the hints of two of the facts. */
   @Test
-  void oldestHintsAreEvictedAndTheirTasksKeepWaiting() {
+  void factsWhoseHintsExceedTheHeapKeepWaiting() {
     try (TestCluster context = new TestCluster(1)) {
       MemoryLimit heap =
           MemoryLimit.newBuilder()
@@ -138,10 +136,9 @@ class WideRunMemoryTest {
       context.defineFact("input");
       worker.commitJob(worker.takeJob());
 
-      // Only a lease that carries all its inputs needs no further read.
-      List<Job> jobs = Stream.generate(worker::takeJob).limit(TOTAL_COUNT).toList();
-      assertThat(jobs).map(Job::getKey).startsWith("total/8", "total/9");
-      assertThat(jobs).map(worker::commitJob).containsOnly(Outcome.OUTCOME_ACCEPTED);
+      for (int index = 0; index < TOTAL_COUNT; index++) {
+        assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+      }
     }
   }
 
@@ -182,7 +179,7 @@ class WideRunMemoryTest {
     return leader.getMemoryBytes() - context.getStatus(0).getShards(0).getMemoryBytes();
   }
 
-  private static void setUsedPercent(TestCluster context, int percent) {
+  static void setUsedPercent(TestCluster context, int percent) {
     context
         .cluster
         .getNode(1)

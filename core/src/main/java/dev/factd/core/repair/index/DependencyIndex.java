@@ -1,11 +1,8 @@
 package dev.factd.core.repair.index;
 
 import dev.factd.core.fact.Closure;
-import dev.factd.core.fact.ClosureBuilder;
-import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.table.MemorySize;
-import dev.factd.core.wire.FactAnnotations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -21,7 +18,6 @@ public final class DependencyIndex {
   private final LongSet usedSegmentIds = new LongOpenHashSet();
   // The segments whose drop has been logged and may not have applied.
   private final LongSet droppedSegmentIds = new LongOpenHashSet();
-  private final ClosureBuilder builder = new ClosureBuilder();
   private volatile ClosureIndex closures = new ClosureIndex(0);
 
   public DependencyIndex(LeaderTerm term) {
@@ -37,33 +33,6 @@ public final class DependencyIndex {
 
   public void indexFact(long hash, @Nullable Closure previous, @Nullable Closure next) {
     closures.indexFact(hash, previous, next);
-  }
-
-  /**
-   * Indexes the logged keys of an evicted task's runs, as far as the fact's commit lacks them.
-   * {@code previous} and {@code next} are the annotations of {@code record}.
-   */
-  public void indexEvictedRuns(FactRecord record, FactAnnotations previous, FactAnnotations next) {
-    if (isEvicted(next)) {
-      Closure committed = builder.expandClosure(record);
-      indexFact(
-          record.getHash(), collectRunKeys(previous, committed), collectRunKeys(next, committed));
-    }
-  }
-
-  private static boolean isEvicted(FactAnnotations annotations) {
-    return annotations.getEvictingLeaderId() != 0 || annotations.getSettledRevision() != 0;
-  }
-
-  private Closure collectRunKeys(FactAnnotations annotations, Closure committed) {
-    if (isEvicted(annotations)) {
-      for (long hash : annotations.getRunKeys().getHashesList()) {
-        if (committed.findEntry(hash) < 0) {
-          builder.addEntry(hash, 0);
-        }
-      }
-    }
-    return builder.takeClosure();
   }
 
   public void indexSegment(long segmentId, @Nullable Closure previous, @Nullable Closure next) {

@@ -5,11 +5,11 @@ import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.ReadBatch;
+import dev.factd.core.fact.RunOutcomes;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.Pages;
 import dev.factd.core.table.RecordTable;
-import dev.factd.core.wire.FactAnnotations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -26,7 +26,7 @@ public final class StaleFinder {
   // Pseudo-keys that stand for a cause of staleness. Their kind is that of a segment.
   public static final long UNKNOWN_KEY = 3;
   public static final long DEFINITION_KEY = 7;
-  private static final long BULK_KEY = 11;
+  public static final long BULK_KEY = 11;
 
   private static final int STEP_SIZE = 256;
   // Far above the leases of one step, so that few dependents start before their inputs are found.
@@ -96,7 +96,6 @@ public final class StaleFinder {
   private long receivedRevision;
   private int scanGeneration;
   private boolean isAwaitingLog;
-  private boolean hasSkippedFacts;
 
   public StaleFinder(LeaderTerm term, DependencyIndex index, Listener listener) {
     this.term = term;
@@ -115,19 +114,7 @@ public final class StaleFinder {
     return scanPhase != ScanPhase.DONE;
   }
 
-  /** Whether stale facts may lack a task because of the node's limit of tasks. */
-  public boolean hasSkippedFacts() {
-    return hasSkippedFacts;
-  }
-
-  public void setHasSkippedFacts(boolean hasSkippedFacts) {
-    this.hasSkippedFacts = hasSkippedFacts;
-  }
-
-  /**
-   * Unless {@link #isScanning} or {@link #hasSkippedFacts}, every fact that is stale at this
-   * revision has a task.
-   */
+  /** Unless {@link #isScanning}, the listener has every fact that is stale at this revision. */
   public long getProcessedRevision() {
     return jobs.stream().mapToLong(job -> job.revision - 1).min().orElse(receivedRevision);
   }
@@ -313,7 +300,9 @@ public final class StaleFinder {
 
   private void scanFact(FactRecord record) {
     index.indexFact(record.getHash(), null, closureBuilder.expandClosure(record));
-    index.indexEvictedRuns(record, FactAnnotations.getDefaultInstance(), record.getAnnotations());
+    if (record.hasStaleMark()) {
+      index.indexFact(record.getHash(), null, RunOutcomes.getReads(RunOutcomes.getOutcome(record)));
+    }
     listener.checkFact(record, UNKNOWN_KEY);
     listener.indexAttempt(record.getHash());
   }

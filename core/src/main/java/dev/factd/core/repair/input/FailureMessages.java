@@ -66,7 +66,7 @@ public final class FailureMessages {
     return message.equals(original) || message.equals(truncateMessage(original));
   }
 
-  private static String truncateMessage(String message) {
+  public static String truncateMessage(String message) {
     return Ascii.truncate(message, TRUNCATED_LENGTH, "...");
   }
 }

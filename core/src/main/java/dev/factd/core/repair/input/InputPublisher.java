@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.api.CoalescedTask;
+import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.Dictionary;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.RecordEncoder;
@@ -15,6 +16,7 @@ import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.InputRequest;
 import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.InputUpdate;
+import dev.factd.core.wire.InputWatch;
 import dev.factd.core.wire.ShardMessage;
 import dev.factd.core.wire.ShardMessageKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -45,8 +47,11 @@ public final class InputPublisher {
 
   /** The repairs of this shard. */
   public interface Repairs {
-    /** Expedites the repair of a stale fact, and sets its status and failure in {@code update}. */
-    void requestRepair(FactRecord record, InputRequest request, InputUpdate.Builder update);
+    /** Expedites the repair of a stale fact. */
+    void requestRepair(FactRecord record, InputRequest request);
+
+    /** Sets what the readers of a stale fact inherit, unless its repair is making progress. */
+    void describeRepair(FactRecord record, InputUpdate.Builder update);
 
     /** Adds {@code delta} to the number of waiters of a fact. */
     void updateWaiterCount(long factHash, int delta);
@@ -68,10 +73,7 @@ public final class InputPublisher {
   private static final class Subscription {
     final Reader reader;
     InputRequest request;
-    InputStatus sentStatus = InputStatus.INPUT_STATUS_PENDING;
-    String sentFailure = "";
-    int sentReadsHashCode;
-    long sentUndefinedHash;
+    long sentFingerprint = InputFingerprints.PENDING;
     long sentCauseRevision;
     @Nullable SegmentTransfer transfer;
 
@@ -86,6 +88,7 @@ public final class InputPublisher {
   private final LeadershipCheck leadership;
   private final ShardChannels channels;
   private final CoalescedTask publication;
+  private final WatchedFacts watchedFacts;
   // The receiver lacks this shard's dictionary.
   private final RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, null);
   private final Int2ObjectMap<Reader> readers = new Int2ObjectOpenHashMap<>();
@@ -101,11 +104,17 @@ public final class InputPublisher {
     this.leadership = leadership;
     this.repairs = repairs;
     this.channels = new ShardChannels(term, router, ShardMessageKind.SHARD_MESSAGE_KIND_UPDATES);
+    this.watchedFacts = new WatchedFacts(channels);
     this.publication = new CoalescedTask(term.loop(), this::publishChanges);
   }
 
   public boolean hasSubscribers(long factHash) {
     return subscriptions.containsKey(factHash);
+  }
+
+  /** Whether a task or a parked fact waits for the fact. */
+  public boolean hasReaders(long factHash) {
+    return hasSubscribers(factHash) || watchedFacts.isWatched(factHash);
   }
 
   public void receiveRequests(ShardMessage message) {
@@ -135,6 +144,7 @@ public final class InputPublisher {
     reader.channel.startSession(message.getSessionId());
     reader.deferredMessages.clear();
     readersAwaitingVersion.remove(reader);
+    watchedFacts.removeWatches(reader.channel.shard);
     if (reader.subscriptionCount > 0) {
       for (long hash : subscriptions.keySet().toLongArray()) {
         removeSubscriptions(hash, subscription -> subscription.reader.equals(reader));
@@ -153,6 +163,10 @@ public final class InputPublisher {
       ShardMessage message = reader.deferredMessages.remove();
       for (InputRequest request : message.getRequestsList()) {
         applyRequest(reader, request);
+      }
+      for (InputWatch watch : message.getWatchesList()) {
+        watchedFacts.putWatch(reader.channel.shard, watch.getFactHash(), watch.getFingerprint());
+        onStatusChange(watch.getFactHash());
       }
       if (message.getNeedsVersion()) {
         readersAwaitingVersion.add(reader);
@@ -174,7 +188,7 @@ public final class InputPublisher {
             hash,
             old -> old.reader.equals(reader) && old.request.getKey().equals(request.getKey()));
     if (isRepeated || request.getNeedsStatus()) {
-      added.sentStatus = InputStatus.INPUT_STATUS_UNKNOWN;
+      added.sentFingerprint = InputFingerprints.NONE;
     }
     if (!request.getIsCancelled()) {
       subscriptions.computeIfAbsent(hash, _ -> new ArrayList<>(2)).add(added);
@@ -204,8 +218,9 @@ public final class InputPublisher {
   /** The fact's record has applied, or the status of its repair has changed. */
   public void onStatusChange(long factHash) {
     List<Subscription> list = subscriptions.get(factHash);
-    if (list != null) {
-      if (Iterables.any(list, subscription -> subscription.request.getIsAwaited())) {
+    if (list != null || watchedFacts.isWatched(factHash)) {
+      if (list != null
+          && Iterables.any(list, subscription -> subscription.request.getIsAwaited())) {
         changedHashes.addAndMoveToFirst(factHash);
       } else {
         changedHashes.add(factHash);
@@ -249,10 +264,18 @@ public final class InputPublisher {
   private void publishFact(long hash, long confirmedRevision) {
     // A message promises that its records were current at its revision, so that is read first.
     long revision = term.evidence().getRevision();
-    FactRecord record = term.store().get(hash);
+    FactRecord record = term.log().getLatest(hash);
     boolean isPending = term.log().hasPendingStatusChange(hash);
+    boolean isValid =
+        !isPending
+            && record != null
+            && term.store().isCurrent(record)
+            && !term.store().lacksSweep();
+    if (!isPending && watchedFacts.isWatched(hash)) {
+      watchedFacts.publishFingerprint(hash, computeFingerprint(record, isValid));
+    }
     ByteString copy =
-        !isPending && record != null && term.store().isCurrent(record) && !term.store().lacksSweep()
+        isValid && record != null && hasSubscribers(hash)
             ? UnsafeByteOperations.unsafeWrap(encoder.copyResult(record).getBytes())
             : null;
     if (isPending) {
@@ -276,9 +299,21 @@ public final class InputPublisher {
           } else if (copy != null) {
             return sendCommit(subscription, record, update.setRecord(copy), revision);
           }
-          repairs.requestRepair(record, subscription.request, update);
+          repairs.requestRepair(record, subscription.request);
+          repairs.describeRepair(record, update);
           return sendStatus(hash, subscription, update, confirmedRevision);
         });
+  }
+
+  private long computeFingerprint(@Nullable FactRecord record, boolean isValid) {
+    InputUpdate.Builder update = InputUpdate.newBuilder();
+    if (record == null || isValid) {
+      update.setStatus(
+          isValid ? InputStatus.INPUT_STATUS_VALID : InputStatus.INPUT_STATUS_UNDEFINED);
+    } else {
+      repairs.describeRepair(record, update.setStatus(InputStatus.INPUT_STATUS_PENDING));
+    }
+    return InputFingerprints.computeFingerprint(update);
   }
 
   /**
@@ -290,11 +325,8 @@ public final class InputPublisher {
     if (confirmedRevision != 0 && update.getCauseRevision() > confirmedRevision) {
       update.setCauseRevision(Math.max(confirmedRevision, subscription.sentCauseRevision));
     }
-    int readsHashCode = update.hasReadKeys() ? update.getReadKeys().hashCode() : 0;
-    if (update.getStatus() != subscription.sentStatus
-        || update.getUndefinedFactHash() != subscription.sentUndefinedHash
-        || !update.getFailureMessage().equals(subscription.sentFailure)
-        || readsHashCode != subscription.sentReadsHashCode
+    long fingerprint = InputFingerprints.computeFingerprint(update);
+    if (fingerprint != subscription.sentFingerprint
         || subscription.sentCauseRevision
             < Math.min(update.getCauseRevision(), subscription.request.getMinCauseRevision())) {
       if (confirmedRevision == 0 && update.getCauseRevision() > subscription.sentCauseRevision) {
@@ -302,15 +334,18 @@ public final class InputPublisher {
         return false;
       }
       subscription.sentCauseRevision = update.getCauseRevision();
-      subscription.sentReadsHashCode = readsHashCode;
-      subscription.sentStatus = update.getStatus();
-      subscription.sentUndefinedHash = update.getUndefinedFactHash();
-      subscription.sentFailure = update.getFailureMessage();
-      int byteCount =
-          update.getKey().size()
-              + subscription.sentFailure.length()
-              + update.getReadKeys().getSerializedSize();
-      subscription.reader.channel.getBuilder(byteCount).addUpdates(update);
+      subscription.sentFingerprint = fingerprint;
+      ShardChannels.Channel channel = subscription.reader.channel;
+      ShardMessage.Builder message =
+          channel.getBuilder(
+              update.getKey().size()
+                  + update.getFailureMessage().length()
+                  + update.getReads().size());
+      if (!new SegmentAttacher(term.store().getSegments(), channel, message)
+          .attachAllSegments(Closure.of(update.getReads()))) {
+        update.setAreReadsIncomplete(true);
+      }
+      message.addUpdates(update.setFingerprint(fingerprint));
     }
     return false;
   }
@@ -329,7 +364,7 @@ public final class InputPublisher {
                   record, subscription.transfer, subscription.request.getPart(), update);
     }
     boolean isComplete = !update.hasNextPart();
-    subscription.sentStatus = InputStatus.INPUT_STATUS_PENDING;
+    subscription.sentFingerprint = InputFingerprints.PENDING;
     message.addUpdates(
         isComplete ? update.setStatus(InputStatus.INPUT_STATUS_VALID) : update.clearRecord());
     return isComplete;

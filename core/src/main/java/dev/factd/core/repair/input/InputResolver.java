@@ -87,7 +87,7 @@ public final class InputResolver {
     FactRecord record = source == null ? null : source.findCurrent(input.getHash(), input.getKey());
     if (source != null
         && record != null
-        && importSegments(record, source.getSegments()::get, true)) {
+        && importSegments(record.getListedClosure(), source.getSegments()::get, true)) {
       return ResolvedInput.of(input, record);
     }
     Copy copy = copies.getAndMoveToLast(input);
@@ -138,13 +138,7 @@ public final class InputResolver {
   void addCopy(InputRef input, FactRecord record, ShardMessage message) {
     ImportRefusedException refusal = null;
     try {
-      importSegments(
-          record,
-          segmentId ->
-              message.containsSegments(segmentId)
-                  ? message.getSegmentsOrThrow(segmentId).toByteArray()
-                  : null,
-          false);
+      importSegments(record.getListedClosure(), message);
     } catch (ImportRefusedException e) {
       refusal = e;
     }
@@ -174,13 +168,30 @@ public final class InputResolver {
     return isAdmitted;
   }
 
+  /** Logs the segments of a FAILED or blocked input. Returns false if the shard lacks one. */
+  boolean importReads(Closure reads, ShardMessage message) {
+    try {
+      return importSegments(reads, message);
+    } catch (ImportRefusedException _) {
+      return false;
+    }
+  }
+
+  private boolean importSegments(Closure closure, ShardMessage message) {
+    return importSegments(
+        closure,
+        segmentId ->
+            message.containsSegments(segmentId)
+                ? message.getSegmentsOrThrow(segmentId).toByteArray()
+                : null,
+        false);
+  }
+
   /**
-   * Logs the record's segments that this shard lacks. Returns false if {@code source} does too.
+   * Logs the closure's segments that this shard lacks. Returns false if {@code source} does too.
    * {@code waitsForLog} if the source is still there once a full log has room.
    */
-  private boolean importSegments(
-      FactRecord record, SegmentStore.Source source, boolean waitsForLog) {
-    Closure closure = record.getListedClosure();
+  private boolean importSegments(Closure closure, SegmentStore.Source source, boolean waitsForLog) {
     if (closure.getSegmentCount() == 0) {
       return true;
     }

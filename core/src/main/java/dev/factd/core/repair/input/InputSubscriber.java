@@ -1,6 +1,7 @@
 package dev.factd.core.repair.input;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.Dictionary;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
@@ -10,11 +11,13 @@ import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.InputRequest;
 import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.InputUpdate;
+import dev.factd.core.wire.InputWatch;
 import dev.factd.core.wire.ShardMessage;
 import dev.factd.core.wire.ShardMessageKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +31,15 @@ import java.util.concurrent.TimeUnit;
  */
 public final class InputSubscriber {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int MAX_RETAINED_COUNT = 32;
+
+  /**
+   * A request that outlasts its last user. Under churn, each run of a reader may be superseded
+   * before the reply to its own request.
+   */
+  private record RetainedRequest(RequestedInput input, long endNanos) {}
 
   /** The open requests to one shard. */
   private static final class Source {
@@ -48,10 +60,12 @@ public final class InputSubscriber {
   private final InputResolver resolver;
   private final ShardChannels channels;
   private final FailureMessages failureMessages;
+  private final InputWatches watches;
   private final Int2ObjectMap<Source> sources = new Int2ObjectOpenHashMap<>();
   // The end of a wait is sent at the next tick. It would otherwise follow the start of that wait
   // around a dependency cycle for ever.
   private final List<RequestedInput> formerlyAwaited = new ArrayList<>();
+  private final ArrayDeque<RetainedRequest> retainedRequests = new ArrayDeque<>();
   private long checkedNanos;
   private long updateCount;
   private int requestCount;
@@ -65,17 +79,18 @@ public final class InputSubscriber {
     this.resolver = resolver;
     this.failureMessages = new FailureMessages(budgets);
     this.channels = new ShardChannels(term, router, ShardMessageKind.SHARD_MESSAGE_KIND_REQUESTS);
+    this.watches =
+        new InputWatches(shard -> getSource(shard).channel.getBuilder(WatchedFacts.WATCH_BYTES));
     this.checkedNanos = term.loop().getNanoTime();
   }
 
-  /** Counts the updates of all inputs. */
-  public long getUpdateCount() {
-    return updateCount;
+  public InputWatches getWatches() {
+    return watches;
   }
 
-  /** Returns the number of open requests. */
+  /** Returns the number of open requests, without the few that are only retained. */
   public int getRequestCount() {
-    return requestCount;
+    return Math.max(0, requestCount - retainedRequests.size());
   }
 
   public int getWaitCount() {
@@ -115,6 +130,14 @@ public final class InputSubscriber {
 
     input.userCount += userDelta;
     input.awaitedUserCount += awaitedUserDelta;
+    if (input.userCount == 0
+        && input.needsStatus
+        && !input.wasRetained
+        && retainedRequests.size() < MAX_RETAINED_COUNT) {
+      input.wasRetained = true;
+      input.userCount++;
+      retainedRequests.add(new RetainedRequest(input, term.loop().getNanoTime() + RETENTION_NANOS));
+    }
     if (input.userCount == 0) {
       getSource(input.shard).inputs.remove(input.ref);
       requestCount--;
@@ -134,17 +157,6 @@ public final class InputSubscriber {
     if (input.causeRevision < revision && input.minCauseRevision < revision) {
       input.minCauseRevision = revision;
       repeatOpenRequest(input);
-    }
-  }
-
-  /** Asks whether each such input still has its status at the present revision. */
-  public void refreshCauses() {
-    for (Source source : sources.values()) {
-      for (RequestedInput input : source.inputs.values()) {
-        if (input.failure != null || input.getUndefinedFactHash() != 0) {
-          requestCauseRevision(input, term.evidence().getRevision());
-        }
-      }
     }
   }
 
@@ -170,6 +182,7 @@ public final class InputSubscriber {
 
   private void startSession(Source source) {
     source.channel.startSession(term.random().nextLong());
+    watches.onSessionStart(source.channel.shard);
     for (RequestedInput input : source.inputs.values()) {
       input.needsStatus |= input.isBlocked();
       sendRequest(input);
@@ -202,6 +215,9 @@ public final class InputSubscriber {
     if (!source.channel.isBroken) {
       source.publishedVersion = Math.max(source.publishedVersion, message.getPublishedVersion());
     }
+    for (InputWatch watch : message.getWatchesList()) {
+      watches.recordChange(watch.getFactHash(), watch.getFingerprint());
+    }
     for (InputUpdate update : message.getUpdatesList()) {
       RequestedInput input =
           source.inputs.get(InputRef.of(KeyHash.FACT, update.getKey().toByteArray()));
@@ -222,9 +238,14 @@ public final class InputSubscriber {
                 ? update.getFailureMessage()
                 : null);
     input.indirectUndefinedHash = update.getUndefinedFactHash();
-    input.readKeys = update.getReadKeys();
-    input.causeRevision =
-        update.hasCauseRevision() ? update.getCauseRevision() : RequestedInput.UNREPORTED_REVISION;
+    input.reads = Closure.of(update.getReads());
+    input.areReadsIncomplete =
+        !resolver.importReads(input.reads, message) || update.getAreReadsIncomplete();
+    input.fingerprint =
+        update.getFingerprint() == InputFingerprints.NONE
+            ? InputFingerprints.PENDING
+            : update.getFingerprint();
+    input.causeRevision = update.getCauseRevision();
     input.originRevision = Math.max(update.getCauseRevision(), update.getOriginRevision());
     if (input.isDelivered()) {
       source.inputs.remove(input.ref);
@@ -265,6 +286,7 @@ public final class InputSubscriber {
 
   /** Sends the open requests for facts that a split has moved to their new shards. */
   public void moveRequests() {
+    watches.onShardMapChange();
     for (Source source : List.copyOf(sources.values())) {
       List<RequestedInput> moved =
           source.inputs.values().stream()
@@ -294,6 +316,10 @@ public final class InputSubscriber {
   public void tick(long now) {
     formerlyAwaited.forEach(this::repeatOpenRequest);
     formerlyAwaited.clear();
+    watches.resendWatches();
+    while (!retainedRequests.isEmpty() && now - retainedRequests.element().endNanos() >= 0) {
+      updateUsers(retainedRequests.remove().input(), -1, 0);
+    }
     if (now - checkedNanos < CHECK_INTERVAL_NANOS) {
       return;
     }
@@ -301,7 +327,8 @@ public final class InputSubscriber {
     for (Source source : sources.values()) {
       if (source.channel.isBroken) {
         startSession(source);
-      } else if (!source.hasRepliedSinceCheck && !source.inputs.isEmpty()) {
+      } else if (!source.hasRepliedSinceCheck
+          && (!source.inputs.isEmpty() || watches.hasWatches(source.channel.shard))) {
         source.channel.getBuilder(0).setIsPing(true);
       }
       source.hasRepliedSinceCheck = false;

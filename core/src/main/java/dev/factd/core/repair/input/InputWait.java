@@ -14,6 +14,7 @@ public final class InputWait {
   private final List<RequestedInput> inputs = new ArrayList<>(2);
   private int blockerIndex;
   private boolean isAwaited;
+  private @Nullable Runnable batchListener;
 
   /** {@code onChange} runs when the status of the input that {@link #advance} returned changes. */
   public InputWait(InputSubscriber subscriber, boolean isAwaited, Runnable onChange) {
@@ -50,11 +51,21 @@ public final class InputWait {
     return inputs;
   }
 
-  /**
-   * Whether an input has changed since {@link InputSubscriber#getUpdateCount} was {@code count}.
-   */
-  public boolean hasUpdateAfter(long count) {
-    return Iterables.any(inputs, input -> input.updateNumber > count);
+  /** {@code listener} runs at the next change of each input. */
+  public void setBatchListener(Runnable listener) {
+    batchListener = listener;
+    inputs.forEach(input -> input.listeners.add(listener));
+  }
+
+  public boolean hasBatchListener() {
+    return batchListener != null;
+  }
+
+  public void removeBatchListener() {
+    if (batchListener != null) {
+      inputs.forEach(input -> input.listeners.remove(batchListener));
+      batchListener = null;
+    }
   }
 
   /** Call only while the wait has a blocker. */
@@ -80,6 +91,7 @@ public final class InputWait {
 
   /** Cancels the requests that nothing else uses. Call it once. */
   public void close() {
+    removeBatchListener();
     subscriber.updateWaitCounts(-1, -inputs.size());
     for (RequestedInput input : inputs) {
       input.listeners.remove(onChange);

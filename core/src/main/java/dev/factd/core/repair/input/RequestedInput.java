@@ -1,8 +1,8 @@
 package dev.factd.core.repair.input;
 
+import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.wire.InputStatus;
-import dev.factd.core.wire.ReadKeys;
 import dev.factd.core.wire.SegmentCursor;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * An input fact that this leader has requested from that fact's leader, for any number of tasks.
  */
 public final class RequestedInput {
-  /** The cause revision of an input whose leader runs a release that reports none. */
-  public static final long UNREPORTED_REVISION = -1;
-
   final InputRef ref;
   int shard;
 
@@ -24,7 +21,9 @@ public final class RequestedInput {
   InputStatus status = InputStatus.INPUT_STATUS_UNKNOWN;
   @Nullable String failure;
   long indirectUndefinedHash;
-  ReadKeys readKeys = ReadKeys.getDefaultInstance();
+  Closure reads = Closure.EMPTY;
+  boolean areReadsIncomplete;
+  long fingerprint = InputFingerprints.PENDING;
   long causeRevision;
   long originRevision;
   long minCauseRevision;
@@ -32,13 +31,14 @@ public final class RequestedInput {
   /** The first closure segment that has not arrived, after a part of them has. */
   @Nullable SegmentCursor nextPart;
 
-  /** {@link InputSubscriber#getUpdateCount} after the input's last update, or 0. */
+  /** The number of the input's last update among those of all inputs, or 0. */
   long updateNumber;
 
   int userCount;
   int awaitedUserCount;
   int readLevel;
   boolean needsStatus;
+  boolean wasRetained;
 
   /** What the input's leader was last told. */
   boolean isAwaited;
@@ -64,9 +64,13 @@ public final class RequestedInput {
     return failure;
   }
 
-  /** Returns keys that a FAILED or blocked input depends on. */
-  public ReadKeys getReadKeys() {
-    return readKeys;
+  /** Returns the closure that a FAILED or blocked input depends on. */
+  public Closure getReads() {
+    return reads;
+  }
+
+  public boolean areReadsIncomplete() {
+    return areReadsIncomplete;
   }
 
   /** Returns a revision at which the input failed or needed its undefined fact, or 0. */

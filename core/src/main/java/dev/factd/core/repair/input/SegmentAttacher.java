@@ -1,6 +1,7 @@
 package dev.factd.core.repair.input;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.fact.SegmentTransfer;
@@ -23,7 +24,7 @@ record SegmentAttacher(
       @Nullable SegmentTransfer transfer,
       SegmentCursor part,
       InputUpdate.Builder update) {
-    if (attachAllSegments(record)) {
+    if (attachAllSegments(record.getListedClosure())) {
       return null;
     }
     long version = record.getVersion();
@@ -48,11 +49,11 @@ record SegmentAttacher(
    * Attaches the segments that the message lacks, unless they exceed one part. Records that share a
    * wide closure thus read it once for each message.
    */
-  private boolean attachAllSegments(FactRecord record) {
+  boolean attachAllSegments(Closure closure) {
     Map<Long, byte[]> missing = new LinkedHashMap<>();
     long[] byteCount = {0};
     segments.visitSegments(
-        record.getListedClosure(),
+        closure,
         segmentId ->
             byteCount[0] <= SegmentTransfer.PART_BYTES
                 && !message.containsSegments(segmentId)

@@ -19,7 +19,7 @@ public final class ShardChannels {
 
   /** The messages to and from one shard. */
   public final class Channel {
-    private final int shard;
+    final int shard;
     private ShardMessage.@Nullable Builder builder;
     private long byteCount;
     private long sentCount;

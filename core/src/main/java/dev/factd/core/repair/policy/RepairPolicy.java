@@ -24,7 +24,8 @@ public final class RepairPolicy<R extends Repair> {
   /** From this read level on, a fact is repaired after every change of a churning key. */
   static final int POPULAR_READ_LEVEL = 4;
 
-  private static final int MAX_DEPTH = (1 << 10) - 1;
+  /** Greater depths have the same rank. */
+  public static final int MAX_DEPTH = (1 << 10) - 1;
 
   private enum TrafficClass {
     AWAITED(28),
@@ -91,27 +92,39 @@ public final class RepairPolicy<R extends Repair> {
 
   /** Adds a queued repair. Add it again when its properties change; it is selected only once. */
   public void addRepair(R repair) {
-    long depth = Math.min(repair.getDepth(), MAX_DEPTH);
-    long readRank = (long) (Repair.MAX_READ_LEVEL - repair.getReadLevel()) << 10 | depth;
-    if (repair.isAwaited()) {
+    addRepair(repair, repair);
+  }
+
+  /** Adds {@code repair} with the class, flow and rank of {@code properties}. */
+  public void addRepair(R repair, Repair properties) {
+    long depth = Math.min(properties.getDepth(), MAX_DEPTH);
+    long readRank = (long) (Repair.MAX_READ_LEVEL - properties.getReadLevel()) << 10 | depth;
+    if (properties.isAwaited()) {
       // Under overload the oldest lookups are about to time out, so the newest epoch comes first.
       long epoch = intervalCount / INTERVALS_PER_EPOCH;
-      addToClass(TrafficClass.AWAITED, repair, -((long) repair.getReadLevel() << 48 | epoch));
-    } else if (repair.isRetry()) {
-      addToClass(TrafficClass.RETRY, repair, 0);
-    } else if (!repair.isChurning()) {
-      addToClass(TrafficClass.CHANGE, repair, readRank);
+      addToClass(
+          TrafficClass.AWAITED,
+          repair,
+          properties,
+          -((long) properties.getReadLevel() << 48 | epoch));
+    } else if (properties.isRetry()) {
+      addToClass(TrafficClass.RETRY, repair, properties, 0);
+    } else if (!properties.isChurning()) {
+      addToClass(TrafficClass.CHANGE, repair, properties, readRank);
     } else {
-      boolean isPopular = repair.getReadLevel() >= POPULAR_READ_LEVEL;
+      boolean isPopular = properties.getReadLevel() >= POPULAR_READ_LEVEL;
       if (isPopular) {
-        addToClass(TrafficClass.POPULAR_CHURN, repair, readRank);
+        addToClass(TrafficClass.POPULAR_CHURN, repair, properties, readRank);
       }
       // The inputs of popular facts would otherwise use up the share of the others.
-      if (!isPopular || !repair.isExpedited()) {
+      if (!isPopular || !properties.isExpedited()) {
         // Facts that share an input are adjacent, so that one repair of that input serves them all.
-        long bucket = Byte.toUnsignedLong(repair.getInputHashBucket()) >>> 3;
+        long bucket = Byte.toUnsignedLong(properties.getInputHashBucket()) >>> 3;
         addToClass(
-            TrafficClass.CHURN, repair, repair.getStaleRevision() << 15 | bucket << 10 | depth);
+            TrafficClass.CHURN,
+            repair,
+            properties,
+            properties.getStaleRevision() << 15 | bucket << 10 | depth);
       }
     }
   }
@@ -121,17 +134,17 @@ public final class RepairPolicy<R extends Repair> {
     if (repair.isAwaited()) {
       addRepair(repair);
     } else {
-      addToClass(TrafficClass.RETRY, repair, 0);
+      addToClass(TrafficClass.RETRY, repair, repair, 0);
     }
   }
 
-  private void addToClass(TrafficClass trafficClass, R repair, long rank) {
+  private void addToClass(TrafficClass trafficClass, R repair, Repair properties, long rank) {
     ClassQueue queue = classQueues.computeIfAbsent(trafficClass, ClassQueue::new);
-    Flow flow = queue.flowsById.computeIfAbsent(repair.getFlowId(), id -> new Flow(queue, id));
+    Flow flow = queue.flowsById.computeIfAbsent(properties.getFlowId(), id -> new Flow(queue, id));
     // A backlog requests all its inputs at once. If their dependents had to follow all of them, the
     // next change would supersede the repaired inputs before any was used.
-    long expeditedRank = Long.MIN_VALUE + (repair.hasReceivedInputs() ? 0 : 1);
-    flow.repairs.addElement(repair.isExpedited() ? expeditedRank : rank, repair);
+    long expeditedRank = Long.MIN_VALUE + (properties.hasReceivedInputs() ? 0 : 1);
+    flow.repairs.addElement(properties.isExpedited() ? expeditedRank : rank, repair);
     flow.activate();
   }
 

@@ -6,6 +6,7 @@ import dev.factd.protocol.FunctionStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One function at one shard leader: its current version, its workers and its compute time. */
 public final class FunctionState {
@@ -100,6 +101,15 @@ public final class FunctionState {
         && offers.stream()
             .filter(Offer::isCurrent)
             .allMatch(offer -> offer.getWorker().isStalled());
+  }
+
+  /** Returns -1 if there is no such offer. An index changes when an earlier worker leaves. */
+  public int findOfferIndex(@Nullable Offer offer) {
+    return offers.indexOf(offer);
+  }
+
+  public @Nullable Offer findOffer(int index) {
+    return index >= 0 && index < offers.size() ? offers.get(index) : null;
   }
 
   boolean hasHealthyOffer() {

@@ -56,12 +56,6 @@ public final class WorkerPool {
     return function;
   }
 
-  /** Returns the number of tasks of the function {@code name}. */
-  public int getStaleCount(String name) {
-    FunctionState function = functions.get(name);
-    return function == null ? 0 : function.getStaleCount();
-  }
-
   /** Whether the limit leaves room for those of {@code names} that are new. */
   public boolean hasRoomForFunctions(List<String> names) {
     long newCount = names.stream().filter(name -> !functions.containsKey(name)).count();

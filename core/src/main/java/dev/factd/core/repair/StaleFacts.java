@@ -1,0 +1,263 @@
+package dev.factd.core.repair;
+
+import static dev.factd.core.table.RowTable.NO_ROW;
+
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.RunOutcomes;
+import dev.factd.core.fact.SegmentStore;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.RowList.Rank;
+import dev.factd.core.repair.RowList.State;
+import dev.factd.core.repair.index.StaleFinder;
+import dev.factd.core.repair.policy.RepairPolicy;
+import dev.factd.core.repair.worker.FunctionState;
+import dev.factd.core.repair.worker.WorkerPool;
+import dev.factd.core.wire.RunOutcome;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies changes and priorities to the stale facts of a shard. Invariant: each stale fact that the
+ * leader has found has either a task or a status row.
+ */
+final class StaleFacts {
+  /** A change with at most this many stale facts starts them all at once, and needs no rows. */
+  private static final int MAX_DIRECT_TASK_COUNT = 64;
+
+  private final LeaderTerm term;
+  private final SegmentStore segments;
+  private final CauseTable causes;
+  private final WorkerPool workers;
+  private final TaskTable tasks;
+  private final Backlog backlog;
+  private final StatusRows rows;
+  private final TaskLoader loader;
+  private final TaskWindow window;
+  private final ParkedFacts parkedFacts;
+
+  StaleFacts(
+      LeaderTerm term,
+      CauseTable causes,
+      WorkerPool workers,
+      TaskTable tasks,
+      Backlog backlog,
+      TaskLoader loader,
+      TaskWindow window,
+      ParkedFacts parkedFacts) {
+    this.term = term;
+    this.segments = term.store().getSegments();
+    this.causes = causes;
+    this.workers = workers;
+    this.tasks = tasks;
+    this.backlog = backlog;
+    this.rows = backlog.getRows();
+    this.loader = loader;
+    this.window = window;
+    this.parkedFacts = parkedFacts;
+  }
+
+  int getCount() {
+    return tasks.getAll().size() + backlog.getRowCount();
+  }
+
+  boolean containsFact(long factHash) {
+    return tasks.get(factHash) != null || backlog.findRow(factHash) != NO_ROW;
+  }
+
+  boolean isFailed(long factHash) {
+    Task task = tasks.get(factHash);
+    int row = backlog.findRow(factHash);
+    return task != null
+        ? task.getFailure() != null
+        : row != NO_ROW && rows.hasFlag(row, StatusRows.FAILED);
+  }
+
+  @Nullable String findFailure(FactRecord record) {
+    Task task = tasks.get(record.getHash());
+    if (task != null) {
+      return task.getFailure();
+    }
+    return isFailed(record.getHash()) ? RunOutcomes.getOutcome(record).getFailure() : null;
+  }
+
+  /** Removes the fact's status row, if it has one. */
+  void removeRow(long factHash) {
+    int row = backlog.findRow(factHash);
+    if (row != NO_ROW) {
+      backlog.removeRow(row);
+    }
+  }
+
+  LongArrayList copyHashes() {
+    LongArrayList hashes = tasks.copyHashes();
+    var _ = backlog.collectPage(0, backlog.getRowCount(), hashes);
+    return hashes;
+  }
+
+  /**
+   * Adds the fact if its latest {@code record} is stale, and ends an attempt whose inputs have
+   * changed. {@code suspectHash} is the key that has probably changed.
+   */
+  void checkFact(FactRecord record, long suspectHash) {
+    Task task = tasks.get(record.getHash());
+    if (task != null) {
+      tasks.dropStaleAttempt(task);
+      return;
+    }
+    int row = backlog.findRow(record.getHash());
+    if (row == NO_ROW) {
+      if (!term.store().isCurrent(record, suspectHash)) {
+        addFact(record, suspectHash);
+      }
+    } else if (rows.hasFlag(row, StatusRows.HAS_ATTEMPT)) {
+      RunOutcome outcome = RunOutcomes.getOutcome(record);
+      if (!RunOutcomes.hasCurrentRun(outcome, segments)) {
+        long functionHash = backlog.getKey(row).function().getHash();
+        if (RunOutcomes.getRunClosure(outcome).hasChangedEntry(functionHash, term.evidence())) {
+          rows.clearCrashedAttempts(row);
+        }
+        queueRow(row, record, suspectHash, StatusRows.HAS_ATTEMPT | StatusRows.FAILED);
+      }
+    }
+  }
+
+  /** Like {@link #checkFact}, after a change of a key that the fact may depend on. */
+  void checkDependent(FactRecord record, long suspectHash) {
+    checkFact(record, suspectHash);
+    int row = backlog.getParkedCount() == 0 ? NO_ROW : parkedFacts.findParkedRow(record.getHash());
+    if (row == NO_ROW) {
+      return;
+    }
+    backlog.setFlags(row, rows.getFlags(row) & ~StatusRows.WAIT_CERTAIN);
+    if (rows.hasFlag(row, StatusRows.INPUT_BLOCKED)
+        && !segments.isCurrent(RunOutcomes.getReads(RunOutcomes.getOutcome(record)))) {
+      queueRow(row, record, suspectHash, StatusRows.FAILED);
+    }
+  }
+
+  private void queueRow(int row, FactRecord record, long suspectHash, int clearedFlags) {
+    backlog.setFlags(row, rows.getFlags(row) & ~clearedFlags);
+    backlog.queueRow(row, createRank(record, findCause(record, suspectHash), false));
+    tasks.publishStatus(record.getHash());
+  }
+
+  /**
+   * Notes a change for a READY row, so that the key's next write is held. Returns false if the fact
+   * has no such row, or its record must be checked too.
+   */
+  boolean recordChange(long factHash, long changedHash) {
+    int row = backlog.findRow(factHash);
+    if (row == NO_ROW || backlog.getKey(row).state() != State.READY) {
+      return false;
+    }
+    causes.recordChange(changedHash, backlog.getKey(row).rank().cause());
+    return !rows.hasFlag(row, StatusRows.HAS_ATTEMPT);
+  }
+
+  /** Returns a new task for a READY row that may be starved, since only tasks count misses. */
+  @Nullable Task loadOverdueFact(long factHash) {
+    int row = backlog.findRow(factHash);
+    if (row == NO_ROW
+        || backlog.getKey(row).state() != State.READY
+        || term.loop().getNanoTime() - rows.getStaleNanos(row) < StarvedTasks.MAX_QUEUED_NANOS
+        || window.isHalfFull()) {
+      return null;
+    }
+    return loadFact(row);
+  }
+
+  private void addFact(FactRecord record, long suspectHash) {
+    Cause cause = findCause(record, suspectHash);
+    FunctionState function = workers.getFunction(record.getFunction());
+    long now = term.loop().getNanoTime();
+    int flags = record.hasStaleMark() ? computeOutcomeFlags(RunOutcomes.getOutcome(record)) : 0;
+    if (!record.hasValue() && suspectHash != StaleFinder.DEFINITION_KEY) {
+      flags |= StatusRows.UNLOGGED_RUNS;
+    }
+    if (tasks.isAwaited(record.getHash())
+        || (cause.taskCount < MAX_DIRECT_TASK_COUNT && !window.isHalfFull())) {
+      Task task = new Task(record, function, cause, now);
+      task.readLevel = tasks.getReadLevel(task.hash);
+      loader.addTask(task, record, flags);
+      tasks.enqueue(task, false);
+    } else {
+      Rank rank = createRank(record, cause, (flags & StatusRows.FAILED) != 0);
+      backlog.addRow(record.getHash(), now, flags, new RowList.Key(State.READY, function, rank, 0));
+    }
+  }
+
+  private int computeOutcomeFlags(RunOutcome outcome) {
+    if (!RunOutcomes.hasCurrentRun(outcome, segments)) {
+      return 0;
+    }
+    boolean isFailed = outcome.hasFailure() && segments.isCurrent(RunOutcomes.getReads(outcome));
+    return StatusRows.HAS_ATTEMPT | (isFailed ? StatusRows.FAILED : 0);
+  }
+
+  private Cause findCause(FactRecord record, long suspectHash) {
+    // The reverse index also yields facts that another key made stale.
+    boolean isSharedCause =
+        suspectHash != StaleFinder.UNKNOWN_KEY && !CauseTable.isKey(suspectHash);
+    return causes.selectCause(
+        isSharedCause ? suspectHash : record.findCause(suspectHash, term.evidence()));
+  }
+
+  private Rank createRank(FactRecord record, Cause cause, boolean isRetry) {
+    return new Rank(
+        cause,
+        Math.min(record.getDepth(), RepairPolicy.MAX_DEPTH),
+        tasks.getReadLevel(record.getHash()),
+        false,
+        isRetry,
+        cause.isChurning,
+        cause.version,
+        cause.isChurning ? Task.computeInputHashBucket(record, true) : 0);
+  }
+
+  /** Call after {@link #checkFact}. */
+  void raisePriority(long factHash, int readLevel, boolean isExpedited) {
+    Task task = tasks.get(factHash);
+    if (task != null) {
+      tasks.raisePriority(task, readLevel, isExpedited || task.isExpedited);
+      return;
+    }
+    int row = backlog.findRow(factHash);
+    if (row == NO_ROW || backlog.getKey(row).state() != State.READY) {
+      return;
+    }
+    Rank rank = backlog.getKey(row).rank();
+    if (readLevel > rank.readLevel() || (isExpedited && !rank.isExpedited())) {
+      Rank raised = isExpedited ? Rank.createCoarse(rank.cause(), true, rank.isRetry()) : rank;
+      backlog.queueRow(row, raised.withReadLevel(Math.max(readLevel, rank.readLevel())));
+    }
+  }
+
+  /** An awaited fact has a task, which passes the priority on to its inputs. */
+  void updateWaiterCount(long factHash, int delta) {
+    int row = delta > 0 ? backlog.findRow(factHash) : NO_ROW;
+    tasks.updateWaiterCount(factHash, delta);
+    if (row != NO_ROW) {
+      loadFact(row);
+    }
+  }
+
+  /** Replaces the row by a task in the same state. */
+  Task loadFact(int row) {
+    FactRecord record = Objects.requireNonNull(term.log().getLatest(rows.getHash(row)));
+    RowList.Key key = backlog.getKey(row);
+    if (key.state() == State.PARKED) {
+      return parkedFacts.resumeFact(row, record);
+    }
+    Task task = loader.loadTask(row, record);
+    if (key.state() == State.NO_WORKER) {
+      tasks.waitForWorker(task);
+    } else if (key.state() == State.BACKOFF && task.attempt != null) {
+      tasks.backOffUntil(task, key.dueNanos());
+    } else {
+      task.staleRevision = key.rank().staleRevision();
+      tasks.enqueue(task, task.isExpedited);
+    }
+    return task;
+  }
+}

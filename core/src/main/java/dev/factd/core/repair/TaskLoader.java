@@ -1,0 +1,93 @@
+package dev.factd.core.repair;
+
+import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.RunOutcomes;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.wire.RunOutcome;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Turns status rows into tasks, shortly before their repairs start. */
+final class TaskLoader {
+  private static final int MAX_BATCH_SIZE = 16;
+  private static final int MIN_BATCHES_PER_WINDOW = 64;
+
+  private final LeaderTerm term;
+  private final Backlog backlog;
+  private final StatusRows rows;
+  private final TaskTable tasks;
+  private final TaskQueue queue;
+  private final LongSupplier windowSize;
+
+  TaskLoader(
+      LeaderTerm term, Backlog backlog, TaskTable tasks, TaskQueue queue, LongSupplier windowSize) {
+    this.term = term;
+    this.backlog = backlog;
+    this.rows = backlog.getRows();
+    this.tasks = tasks;
+    this.queue = queue;
+    this.windowSize = windowSize;
+  }
+
+  /** Queues tasks for the first rows of the selected list, and the rest of the list behind them. */
+  void loadTasks(RowList.QueueEntry entry) {
+    RowList list = entry.getList();
+    int batchSize = Math.clamp(windowSize.getAsLong() / MIN_BATCHES_PER_WINDOW, 1, MAX_BATCH_SIZE);
+    LongArrayList hashes = new LongArrayList(batchSize);
+    for (int row = backlog.getFirstRow(list);
+        row != list.head && hashes.size() < batchSize;
+        row = rows.table.getNext(row)) {
+      hashes.add(rows.getHash(row));
+    }
+    List<FactRecord> records = term.log().getAllLatest(hashes);
+    int recordIndex = 0;
+    for (int index = 0; index < hashes.size(); index++) {
+      int row = backlog.getFirstRow(list);
+      if (recordIndex < records.size()
+          && records.get(recordIndex).getHash() == hashes.getLong(index)) {
+        Task task = loadTask(row, records.get(recordIndex++));
+        task.sourceList = list;
+        task.needsOwnFlow = list.needsOwnFlow;
+        queue.addTask(task, entry);
+      } else {
+        backlog.removeRow(row);
+      }
+    }
+    if (list.rowCount > 0) {
+      queue.addList(list);
+    }
+  }
+
+  /** Replaces the row by a QUEUED task, which the caller must queue or give another state. */
+  Task loadTask(int row, FactRecord record) {
+    RowList.Key key = backlog.getKey(row);
+    Task task = new Task(record, key.function(), key.rank().cause(), rows.getStaleNanos(row));
+    task.readLevel = (byte) key.rank().readLevel();
+    task.isExpedited = key.rank().isExpedited();
+    addTask(task, record, rows.getFlags(row));
+    rows.restoreCounters(row, task);
+    backlog.removeRow(row);
+    return task;
+  }
+
+  /**
+   * Adds a task with the logged outcome of {@code record}. See {@link StatusRows} for the flags.
+   */
+  void addTask(Task task, FactRecord record, int flags) {
+    task.mayHaveUnloggedRuns = (flags & StatusRows.UNLOGGED_RUNS) != 0;
+    tasks.addTask(task);
+    if (record.hasStaleMark()) {
+      RunOutcome outcome = RunOutcomes.getOutcome(record);
+      tasks.restoreReads(task, outcome, OutcomeLog.decodeHints(record, outcome));
+      if ((flags & StatusRows.HAS_ATTEMPT) != 0
+          && RunOutcomes.hasCurrentRun(outcome, term.store().getSegments())) {
+        boolean isFailed = (flags & StatusRows.FAILED) != 0;
+        tasks.restoreAttempt(
+            task,
+            OutcomeLog.decodeAttempt(outcome, isFailed),
+            isFailed ? outcome.getFailure() : null);
+      }
+    }
+  }
+}
