@@ -40,6 +40,7 @@ final class TaskStarter {
   private final LeaderTerm term;
   private final TaskQueue queue;
   private final TaskTable tasks;
+  private final TaskWindow window;
   private final Definitions definitions;
   private final InputResolver resolver;
   private final InputWaits waits;
@@ -55,6 +56,7 @@ final class TaskStarter {
       LeaderTerm term,
       TaskQueue queue,
       TaskTable tasks,
+      TaskWindow window,
       Definitions definitions,
       InputResolver resolver,
       InputWaits waits,
@@ -65,6 +67,7 @@ final class TaskStarter {
     this.term = term;
     this.queue = queue;
     this.tasks = tasks;
+    this.window = window;
     this.definitions = definitions;
     this.resolver = resolver;
     this.waits = waits;
@@ -142,9 +145,14 @@ final class TaskStarter {
   /** Returns the task's record, or null after taking the task out of the queue. */
   private @Nullable FactRecord findStaleRecord(Task task) {
     if (term.log().isPending(task.hash)) {
-      queue.recordStart(LEADER_COST_NANOS);
-      tasks.setState(task, Task.State.DEFERRED);
       term.log().expedite(task.hash);
+      if (window.isHalfFull() && !task.isAwaited) {
+        // One entry may hold a write of every row in the flow.
+        queue.getPolicy().pauseFlow();
+      } else {
+        queue.recordStart(LEADER_COST_NANOS);
+        tasks.setState(task, Task.State.DEFERRED);
+      }
       return null;
     }
     if (task.record == null) {

@@ -91,19 +91,20 @@ final class TaskWindow {
         || subscriber.getWaitCount() < MIN_WAIT_COUNT + tasks.getAwaitedCount();
   }
 
+  /** Keeps a part of the window free for the tasks that start before the next call. */
   void releaseTasks(long now) {
-    releaseTasks(tasks.getIdleTasks(), MAX_IDLE_NANOS, now);
-    releaseTasks(tasks.getWaitingTasks(), Long.MAX_VALUE, now);
+    releaseTasks(tasks.getIdleTasks(), MAX_IDLE_NANOS, windowSize.getAsLong() / 2, now);
+    releaseTasks(tasks.getWaitingTasks(), Long.MAX_VALUE, windowSize.getAsLong() / 4, now);
   }
 
-  /** Keeps a quarter of the window free for the tasks that start before the next call. */
-  private void releaseTasks(SequencedSet<Task> candidates, long maxIdleNanos, long now) {
+  private void releaseTasks(
+      SequencedSet<Task> candidates, long maxIdleNanos, long minFreeCount, long now) {
     int refusalCount = 0;
     for (int count = Math.min(candidates.size(), MAX_RELEASES_PER_STEP);
         count > 0 && refusalCount < MAX_REFUSALS_PER_STEP && !candidates.isEmpty();
         count--) {
       Task task = candidates.getFirst();
-      if (now - task.idleNanos < maxIdleNanos && getFreeCount() >= windowSize.getAsLong() / 4) {
+      if (now - task.idleNanos < maxIdleNanos && getFreeCount() >= minFreeCount) {
         return;
       }
       if (!tryReleaseTask(task, now)) {
