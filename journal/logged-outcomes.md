@@ -1,7 +1,5 @@
 # Logged outcomes
 
-**Not in the product yet.** `experiments/repair/status-rows.patch` has the code. [Status rows](status-rows.md) has its state and the remaining work.
-
 ## Problem
 
 A failed or blocked run exists only on its leader's heap. An eviction or an election loses it, and a reader inherits at most 256 of its keys. Waits and listings then have to guess.

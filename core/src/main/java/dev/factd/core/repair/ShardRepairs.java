@@ -113,7 +113,17 @@ public final class ShardRepairs {
     results = new ResultValidator(term, tasks, leases, workers, commits);
     starter =
         new TaskStarter(
-            term, queue, tasks, window, definitions, resolver, waits, cycles, workers, leases, commits);
+            term,
+            queue,
+            tasks,
+            window,
+            definitions,
+            resolver,
+            waits,
+            cycles,
+            workers,
+            leases,
+            commits);
     scheduler = new Scheduler(term, host, queue, workers, leases, starter);
     sweeper = new Sweeper(term, host, finder, definitions, tasks, staleFacts, leases);
     segmentCollector = new SegmentCollector(term, index, tracker);

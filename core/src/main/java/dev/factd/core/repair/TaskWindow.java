@@ -69,7 +69,7 @@ final class TaskWindow {
   private long getFreeCount() {
     return windowSize.getAsLong()
         - tasks.getWeightedCount()
- - (long) CAUSE_WEIGHT * causes.getUsedCauseCount()
+        - (long) CAUSE_WEIGHT * causes.getUsedCauseCount()
         - (long) REQUEST_WEIGHT * subscriber.getRequestCount()
         - subscriber.getWaitCount()
         - subscriber.getWaitElementCount() / WAIT_ELEMENTS_PER_TASK;
