@@ -54,7 +54,6 @@ final class WriteProgress {
   private final ProgressQuery query;
   private final Budget budget;
   private final TermLoop loop;
-  private final EvidenceTable evidence;
   private final FactStore store;
   private final LeaderLog log;
   private final RepairView repairs;
@@ -123,7 +122,6 @@ final class WriteProgress {
     this.query = query;
     this.budget = budget;
     this.loop = loop;
-    this.evidence = evidence;
     this.store = store;
     this.log = log;
     this.repairs = repairs;
