@@ -4,7 +4,6 @@ import static dev.factd.core.table.RowTable.NO_ROW;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import dev.factd.core.repair.RowList.Key;
 import dev.factd.core.repair.RowList.Rank;
 import dev.factd.core.repair.RowList.State;
 import dev.factd.core.repair.input.InputWatches;
@@ -36,7 +35,7 @@ final class Backlog {
   private final LongTable rowsByHash = new LongTable(0);
   private final Int2ObjectMap<RowList> listsByHead = new Int2ObjectLinkedOpenHashMap<>();
   // The lists that take further rows.
-  private final Map<Key, RowList> listsByKey = new HashMap<>();
+  private final Map<RowList.Key, RowList> listsByKey = new HashMap<>();
   private final SetMultimap<FunctionState, RowList> listsWithoutWorker =
       LinkedHashMultimap.create();
   private final TreeSet<RowList> backoffLists =
@@ -84,7 +83,7 @@ final class Backlog {
     return rowsByHash.collectPage(cursor, count, factHashes);
   }
 
-  Key getKey(int row) {
+  RowList.Key getKey(int row) {
     return listsByHead.get(rows.getListHead(row)).key;
   }
 
@@ -96,7 +95,7 @@ final class Backlog {
     return rows.table.getNext(list.head);
   }
 
-  int addRow(long factHash, long staleNanos, int flags, Key key) {
+  int addRow(long factHash, long staleNanos, int flags, RowList.Key key) {
     int row = rows.allocateRow(factHash, staleNanos);
     rowsByHash.put(factHash, row);
     appendRow(row, key);
@@ -120,7 +119,7 @@ final class Backlog {
     removeEdges(row);
     setFlags(row, rows.getFlags(row) & ~StatusRows.WAIT_FLAGS);
     RowList previous = listsByHead.get(rows.getListHead(row));
-    appendRow(row, new Key(State.READY, previous.key.function(), rank, 0));
+    appendRow(row, new RowList.Key(State.READY, previous.key.function(), rank, 0));
     addRowCount(previous, -1);
   }
 
@@ -137,7 +136,7 @@ final class Backlog {
     rows.setFirstEdge(row, NO_ROW);
   }
 
-  private void appendRow(int row, Key key) {
+  private void appendRow(int row, RowList.Key key) {
     RowList list = listsByKey.get(key);
     if (list == null) {
       Rank rank = key.rank();
@@ -146,13 +145,13 @@ final class Backlog {
       }
       list =
           listsByKey.computeIfAbsent(
-              new Key(key.state(), key.function(), rank, key.dueNanos()), this::createList);
+              new RowList.Key(key.state(), key.function(), rank, key.dueNanos()), this::createList);
     }
     rows.appendRow(list.head, row);
     addRowCount(list, 1);
   }
 
-  private RowList createList(Key key) {
+  private RowList createList(RowList.Key key) {
     RowList list = new RowList(rows.table.allocateRow(), key);
     listsByHead.put(list.head, list);
     switch (key.state()) {
@@ -165,7 +164,7 @@ final class Backlog {
   }
 
   private void addRowCount(RowList list, int delta) {
-    Key key = list.key;
+    RowList.Key key = list.key;
     causes.addTaskCount(key.rank().cause(), delta);
     if (key.state() == State.READY) {
       causes.addActiveCount(key.rank().cause(), delta);
@@ -202,7 +201,7 @@ final class Backlog {
   /** Makes all rows of the list READY, without visiting one. */
   private void queueList(RowList list) {
     closeList(list);
-    list.key = new Key(State.READY, list.key.function(), list.key.rank(), 0);
+    list.key = new RowList.Key(State.READY, list.key.function(), list.key.rank(), 0);
     causes.addActiveCount(list.key.rank().cause(), list.rowCount);
     queue.addList(list);
   }
