@@ -39,7 +39,7 @@ its next start has the greater generation.
 ## Cost and limits
 
 - A start of a node costs each other node one small file replacement, and repeats the rounds in flight once.
-- A hello and a relayed frame carry 21 bytes for each node. A relayed frame always has the whole table, because a relay may lose earlier frames.
+- A hello and a relayed frame carry 29 bytes for each node. A relayed frame always has the whole table, because a relay may lose earlier frames.
 - A restarted replica does not count a peer whose disk hangs.
 - Replaced processes that form a majority among themselves cannot be stopped by anyone who does not reach them.
 - A machine that is reverted to a snapshot of its memory keeps its incarnation.
@@ -47,4 +47,7 @@ its next start has the greater generation.
 ## Wrong guess
 
 I first made the process id 64 random bits. The proxy that reproduces the fault reads the start time from the hello to tell two processes of one node apart,
-which an operator needs too. The id is again 44 bits of the clock and 20 random bits.
+which an operator needs too. The id became 44 bits of the clock and 20 random bits.
+
+That made the fence depend on clocks after all: processes with equal ids count as one, and on machines that boot with the same clock time, the ids of one pair in a million collide.
+The id now has 128 bits: the clock, and 84 random bits. `IncarnationTableTest.processesThatStartAtTheSameClockTimeHaveDistinctIds` draws 10,000 ids at one clock time.

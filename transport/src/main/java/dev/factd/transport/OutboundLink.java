@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +32,7 @@ final class OutboundLink {
   private static final long MAX_BACKOFF_MILLIS = 500;
 
   /** A connection to the process {@code processId} that has completed its handshake. */
-  private record Session(SendQueue queue, long processId) {}
+  private record Session(SendQueue queue, UUID processId) {}
 
   private final TransportContext transport;
   private final Peer peer;
@@ -81,34 +82,34 @@ final class OutboundLink {
     if (own != null) {
       Session shared = sharedSession.get();
       SendQueue queue =
-          shared != null && shared.processId == own.processId ? shared.queue : own.queue;
+          shared != null && shared.processId.equals(own.processId) ? shared.queue : own.queue;
       queue.addFrame(frame, delayNanos, lane == Lane.BARRIER);
     }
     return own != null;
   }
 
   /** Sends on {@code inboundChannel}, which {@code processId} has opened, until it closes. */
-  void shareConnection(Channel inboundChannel, long processId) {
+  void shareConnection(Channel inboundChannel, UUID processId) {
     Session shared = createSession(inboundChannel, processId);
     sharedSession.set(shared);
     inboundChannel.closeFuture().addListener(_ -> sharedSession.compareAndSet(shared, null));
   }
 
-  boolean isConnectedToProcess(long processId) {
+  boolean isConnectedToProcess(UUID processId) {
     Session own = session;
-    return own != null && own.processId == processId;
+    return own != null && own.processId.equals(processId);
   }
 
-  boolean isConnectedToOtherProcess(long processId) {
+  boolean isConnectedToOtherProcess(UUID processId) {
     Session own = session;
-    return own != null && own.processId != processId;
+    return own != null && !own.processId.equals(processId);
   }
 
   private boolean isGroupLink() {
     return threadIndex != Hello.NO_THREAD;
   }
 
-  private Session createSession(Channel connectedChannel, long processId) {
+  private Session createSession(Channel connectedChannel, UUID processId) {
     if (isGroupLink()) {
       connectedChannel.closeFuture().addListener(_ -> peer.getGroupLinks().onLinkFailure(this));
     } else if (lane == Lane.BULK) {

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -27,8 +28,8 @@ import net.jqwik.api.constraints.StringLength;
 final class DecoderPropertiesTest {
   private static final Announcement ANNOUNCEMENT =
       new Announcement(
-          new Incarnation(5, -1),
-          Map.of(1, new Incarnation(2, 3), 4, new Incarnation(6, 7)),
+          new Incarnation(5, new UUID(-1, 1)),
+          Map.of(1, new Incarnation(2, new UUID(3, 1)), 4, new Incarnation(6, new UUID(7, 1))),
           Set.of(4));
   private static final Hello HELLO =
       new Hello("factd", 0, 3, ANNOUNCEMENT, Lane.CONTROL, "node-3:7100");

@@ -9,7 +9,10 @@ import dev.factd.transport.incarnation.IncarnationTable;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class IncarnationTableTest {
@@ -30,7 +33,9 @@ final class IncarnationTableTest {
     TestProcess(int nodeId, long clock, Map<Integer, Incarnation> disk) {
       this.nodeId = nodeId;
       this.disk = disk;
-      table = new IncarnationTable(nodeId, new Incarnation(clock, nextProcessId--), disk, this);
+      table =
+          new IncarnationTable(
+              nodeId, new Incarnation(clock, new UUID(nextProcessId--, 1)), disk, this);
     }
 
     @Override
@@ -73,6 +78,15 @@ final class IncarnationTableTest {
 
   private final TestProcess node0 = new TestProcess(0, 100);
   private final TestProcess predecessor = new TestProcess(1, 100);
+
+  /** With 20 random bits, about 48 pairs of these processes would count as one process. */
+  @Test
+  void processesThatStartAtTheSameClockTimeHaveDistinctIds() {
+    Random random = new Random(1);
+
+    assertThat(Stream.generate(() -> Incarnation.create(100, random).processId()).limit(10_000))
+        .doesNotHaveDuplicates();
+  }
 
   @Test
   void successorCountsOnlyAfterThePeerHasStoredIt() {
@@ -151,7 +165,7 @@ final class IncarnationTableTest {
     assertThat(node0.disk).containsOnlyKeys(0, 1);
 
     for (int nodeId = 2; nodeId < 3_000; nodeId++) {
-      node0.table.recordProcess(nodeId, new Incarnation(1, 1));
+      node0.table.recordProcess(nodeId, new Incarnation(1, new UUID(1, 1)));
       if (nodeId % 100 == 0) {
         node0.table.setFormerNodeIds(IntStream.range(2, nodeId).boxed().collect(toSet()));
       }

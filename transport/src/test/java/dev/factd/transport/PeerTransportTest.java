@@ -26,10 +26,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -461,7 +463,7 @@ final class PeerTransportTest {
     assertIsRefused(node, hello, true);
     String relayAddress = formatAddress(reservePort());
     node.transport.setPeerAddresses(Map.of(0, formatAddress(port), 2, relayAddress));
-    assertThat(relayFrames(node, relayAddress, hello.getIncarnation().processId())).isEmpty();
+    assertThat(relayFrames(node, relayAddress, hello.getIncarnation())).isEmpty();
   }
 
   @Test
@@ -484,7 +486,7 @@ final class PeerTransportTest {
     sender.transport.send(1, Lane.BARRIER, CHANNEL, new byte[0]);
     receiver.messages.take();
 
-    sender.transport.getIncarnations().recordProcess(0, new Incarnation(8, 8));
+    sender.transport.getIncarnations().recordProcess(0, new Incarnation(8, new UUID(8, 1)));
     sender.transport.send(1, Lane.BARRIER, CHANNEL, new byte[0]);
     receiver.messages.take();
 
@@ -496,7 +498,7 @@ final class PeerTransportTest {
   @Test
   void processWithAnEarlierClockThanItsPredecessorIsStored() throws Exception {
     TestNode peer = new TestNode(1);
-    Incarnation predecessor = new Incarnation(Long.MAX_VALUE / 2, 7);
+    Incarnation predecessor = new Incarnation(Long.MAX_VALUE / 2, new UUID(7, 1));
     peer.transport.getIncarnations().recordProcess(0, predecessor);
     TestNode successor = new TestNode(0);
 
@@ -521,13 +523,22 @@ final class PeerTransportTest {
   }
 
   /** Relays a frame of each process of node 0 through node 2, and returns those that arrive. */
-  private static List<Long> relayFrames(TestNode node, String relayAddress, long... processIds)
+  private static List<Long> relayFrames(TestNode node, String relayAddress, long... generations)
+      throws IOException, InterruptedException {
+    return relayFrames(
+        node,
+        relayAddress,
+        LongStream.of(generations)
+            .mapToObj(generation -> createAnnouncement(generation).sender())
+            .toArray(Incarnation[]::new));
+  }
+
+  private static List<Long> relayFrames(TestNode node, String relayAddress, Incarnation... origins)
       throws IOException, InterruptedException {
     List<Frame> frames = new ArrayList<>();
-    for (long processId : processIds) {
-      byte[] payload = ByteBuffer.allocate(Long.BYTES).putLong(processId).array();
+    for (Incarnation origin : origins) {
+      byte[] payload = ByteBuffer.allocate(Long.BYTES).putLong(origin.generation()).array();
       // The relay has reached the process at its address, and has told it so.
-      Incarnation origin = new Incarnation(processId, processId);
       Announcement announcement = new Announcement(origin, Map.of(0, origin), Set.of());
       frames.add(new Envelope(0, 0, announcement, 1, new Frame(CHANNEL, payload)).encode());
     }
@@ -559,7 +570,8 @@ final class PeerTransportTest {
   }
 
   private static Announcement createAnnouncement(long generation) {
-    return new Announcement(new Incarnation(generation, generation), Map.of(), Set.of());
+    return new Announcement(
+        new Incarnation(generation, new UUID(generation, 1)), Map.of(), Set.of());
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.factd.transport.incarnation.Incarnation;
 import dev.factd.transport.incarnation.IncarnationTable;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 
 /**
  * Gives a node a second process on another disk. One of the two runs and has the node's address,
@@ -98,7 +99,7 @@ public final class DuplicateProcesses {
         };
     // The origin of the loop's clock is random.
     Incarnation candidate =
-        new Incarnation(Math.floorMod(loop.getNanoTime(), 100), loop.getNanoTime());
+        new Incarnation(Math.floorMod(loop.getNanoTime(), 100), new UUID(loop.getNanoTime(), 0));
     return new IncarnationTable(nodeId, candidate, Map.copyOf(stored), host);
   }
 

@@ -140,8 +140,11 @@ public final class Network {
       IncarnationTable receiver = getIncarnations(receiverId);
       receiver.mergeAnnouncement(senderId, announcement);
       // The transport records only a process that answers at its node's address.
-      if (getIncarnations(senderId).getAnnouncement().sender().processId()
-          == announcement.sender().processId()) {
+      if (getIncarnations(senderId)
+          .getAnnouncement()
+          .sender()
+          .processId()
+          .equals(announcement.sender().processId())) {
         receiver.recordProcess(senderId, announcement.sender());
       }
       if (receiver.isAdmitted(senderId, announcement.sender())) {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /**
  * A process's {@link IncarnationTable} at one instant. Nobody modifies the collections.
@@ -17,8 +18,8 @@ import java.util.TreeMap;
  */
 public record Announcement(
     Incarnation sender, Map<Integer, Incarnation> incarnations, Set<Integer> unstoredNodeIds) {
-  private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
-  private static final int ENTRY_BYTES = Integer.BYTES + 2 * Long.BYTES + 1;
+  private static final int HEADER_BYTES = 3 * Long.BYTES + Integer.BYTES;
+  private static final int ENTRY_BYTES = Integer.BYTES + 3 * Long.BYTES + 1;
 
   /** Leaves room for the nodes that are removed before a table learns of their removal. */
   public static final int MAX_BYTES =
@@ -26,13 +27,10 @@ public record Announcement(
 
   public byte[] encode() {
     ByteBuffer output = ByteBuffer.allocate(HEADER_BYTES + incarnations.size() * ENTRY_BYTES);
-    output.putLong(sender.processId()).putLong(sender.generation()).putInt(incarnations.size());
+    putIncarnation(output, sender).putInt(incarnations.size());
     incarnations.forEach(
         (nodeId, incarnation) ->
-            output
-                .putInt(nodeId)
-                .putLong(incarnation.generation())
-                .putLong(incarnation.processId())
+            putIncarnation(output.putInt(nodeId), incarnation)
                 .put((byte) (unstoredNodeIds.contains(nodeId) ? 1 : 0)));
     return output.array();
   }
@@ -40,13 +38,12 @@ public record Announcement(
   /** Reads one announcement, and leaves the position of {@code input} after it. */
   public static Announcement decode(ByteBuffer input) throws ProtocolException {
     try {
-      long processId = input.getLong();
-      Incarnation sender = new Incarnation(input.getLong(), processId);
+      Incarnation sender = getIncarnation(input);
       Map<Integer, Incarnation> incarnations = new TreeMap<>();
       Set<Integer> unstoredNodeIds = new HashSet<>();
       for (int remainingCount = input.getInt(); remainingCount > 0; remainingCount--) {
         int nodeId = input.getInt();
-        incarnations.put(nodeId, new Incarnation(input.getLong(), input.getLong()));
+        incarnations.put(nodeId, getIncarnation(input));
         if (input.get() != 0) {
           unstoredNodeIds.add(nodeId);
         }
@@ -55,5 +52,17 @@ public record Announcement(
     } catch (BufferUnderflowException _) {
       throw new ProtocolException("the table of incarnations is truncated");
     }
+  }
+
+  private static ByteBuffer putIncarnation(ByteBuffer output, Incarnation incarnation) {
+    return output
+        .putLong(incarnation.processId().getMostSignificantBits())
+        .putLong(incarnation.processId().getLeastSignificantBits())
+        .putLong(incarnation.generation());
+  }
+
+  private static Incarnation getIncarnation(ByteBuffer input) {
+    UUID processId = new UUID(input.getLong(), input.getLong());
+    return new Incarnation(input.getLong(), processId);
   }
 }

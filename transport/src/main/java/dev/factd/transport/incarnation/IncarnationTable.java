@@ -104,7 +104,7 @@ public final class IncarnationTable {
     Incarnation greatest = announcement.incarnations().get(senderId);
     return !isReplaced
         && (greatest == null
-            || greatest.processId() == sender.processId()
+            || greatest.processId().equals(sender.processId())
             || greatest.compareTo(sender) < 0);
   }
 
