@@ -35,3 +35,7 @@ each side has dropped the other.
 
 **A hole in the first fix.** A node with its logs, two damaged layout files and `--address` knew no member, so it probed nobody, and dropped a healthy majority.
 It now refuses the flag until it has a layout file or `--nodes`. `ForcedMembersCheckTest.nodeWithReplicasAndNoLayoutNeedsTheMembersInItsOptions` covers that.
+
+**A second hole.** A list with a majority of the root voters skipped the probe of the listed nodes, and a list of all nodes skipped every probe. So `--force-members 0,1,2` on one node, beside two that
+served, started an epoch, which recomputes every fact and resynchronizes every subscriber. Every other node is now probed, and one that is ready refuses the flag. Nodes that have started with the flag
+are not ready before the last listed one has replied. The test that allowed a serving survivor now expects the refusal: `ForcedMembersCheckTest.servingSurvivorPreventsARecoveryWithAMajority` and `WithAllNodes`.

@@ -42,16 +42,16 @@ public final class ForcedMembersCheck {
       throws RecoveryRefusedException {
     checkAreMembers(survivorIds, layout);
     List<Integer> droppedIds = listUnlistedIds(layout.getNodesList(), survivorIds);
-    if (droppedIds.isEmpty()) {
-      return;
-    }
     MemberProbe.Result result =
         MemberProbe.probeNodes(
-            selectProbedNodes(ownId, survivorIds, layout), layout.getClusterUid());
-    if (result.isClusterAlive(layout.getVotersList())) {
+            layout.getNodesList().stream().filter(node -> node.getId() != ownId).toList(),
+            layout.getClusterUid());
+    if (result.isClusterAlive(listRivalVoterIds(survivorIds, layout))) {
       throw new RecoveryRefusedException(
-          "--force-members would drop the nodes %s, but the cluster is still serving, or most of its root voters are running: %s. Start this node without the flag, or stop those nodes first"
-              .formatted(droppedIds, result.describeRunningNodes()));
+          "--force-members would %s, but the cluster is still serving, or most of its root voters are running: %s. Start this node without the flag, or stop those nodes first"
+              .formatted(
+                  droppedIds.isEmpty() ? "recompute every fact" : "drop the nodes " + droppedIds,
+                  result.describeRunningNodes()));
     }
     List<Integer> runningIds = listUnlistedIds(result.runningNodes(), survivorIds);
     if (!runningIds.isEmpty()) {
@@ -74,18 +74,13 @@ public final class ForcedMembersCheck {
   }
 
   /**
-   * Survivors that are no majority of the root voters serve only together with unlisted nodes,
-   * which this node may be unable to reach, or may not know.
+   * Returns the root voters if a running majority of them would include a dropped node. Listed
+   * nodes that run and are not ready may have started with the flag, and wait for this node.
    */
-  private static List<NodeInfo> selectProbedNodes(
-      int ownId, Set<Integer> survivorIds, ClusterLayout layout) {
+  private static List<Integer> listRivalVoterIds(Set<Integer> survivorIds, ClusterLayout layout) {
     long survivingVoterCount =
         layout.getVotersList().stream().filter(survivorIds::contains).count();
-    Set<Integer> skippedIds =
-        2 * survivingVoterCount > layout.getVotersCount() ? survivorIds : Set.of(ownId);
-    return layout.getNodesList().stream()
-        .filter(node -> !skippedIds.contains(node.getId()))
-        .toList();
+    return 2 * survivingVoterCount > layout.getVotersCount() ? List.of() : layout.getVotersList();
   }
 
   private static List<Integer> listUnlistedIds(List<NodeInfo> nodes, Set<Integer> survivorIds) {

@@ -31,8 +31,26 @@ final class ForcedMembersCheckTest {
   }
 
   @Test
-  void survivorsThatAreAMajorityMayStillServe() {
-    assertThatCode(() -> checkSurvivors(0, 1, 3)).doesNotThrowAnyException();
+  void servingSurvivorPreventsARecoveryWithAMajority() {
+    assertThatThrownBy(() -> checkSurvivors(0, 1, 3))
+        .hasMessageContaining("would drop the nodes [2], but the cluster is still serving");
+  }
+
+  @Test
+  void servingSurvivorPreventsARecoveryWithAllNodes() {
+    assertThatThrownBy(() -> checkSurvivors(0, 1, 2, 3))
+        .hasMessageContaining("would recompute every fact, but the cluster is still serving");
+  }
+
+  @Test
+  void survivorsThatWaitForThisNodeDoNotPreventTheRecovery() throws IOException {
+    ClusterLayout.Builder layout = ClusterLayout.newBuilder().setClusterUid(CLUSTER_UID);
+    for (int voterId : List.of(0, 1, 2)) {
+      layout.addVoters(voterId).addNodes(members.startNode(voterId, CLUSTER_UID, false));
+    }
+
+    assertThatCode(() -> ForcedMembersCheck.checkSurvivors(0, Set.of(0, 1, 2), layout.build()))
+        .doesNotThrowAnyException();
   }
 
   @Test
