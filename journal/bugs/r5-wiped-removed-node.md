@@ -44,6 +44,11 @@ other restarts. `factd verify` and the simulation's fault injector act as that o
 **What remains.** A removed node that starts on an old *copy* of its disk, beside a member that also has an old disk, looks like two ordinary restarts. No rule can refuse it.
 With two voters, a replaced process that still runs counts as restored, and admits the other voter if that loses the only disk with its fence. Both need two lost states at once.
 
+`VoterChangeTest.oldCopiesOfARemovedNodeAndAMemberElectNoLeader` confirms the first case, as an expected failure. Its three nodes have the same disks, and get the same messages, as after
+this history: node 0 is cut off, nodes 1 and 2 stop at the moment of the copies, and both restart. That must continue without an operator, as must a power cycle. Only the unreachable node knows
+the difference, and the others have never heard of it as a voter. A directory id does not help, because a copy has it too. In the second case, both voters have lost their state, and what remains equals a
+lost disk beside a running voter. Each case loses a majority of one configuration's voters at once, which `docs/guarantees.md` excludes.
+
 **Tests.** `VoterChangeTest.nodeThatWasCutOffDoesNotAdmitAWipedRemovedNode` asserted that the wiped node opens no replica. It now asserts that no leader is elected, also after a restart of that
 node, and that the acknowledged write survives. `DemotionTest.wipedNodeWaitsForAnOperator*` have the other history: they asserted an automatic rejoin, and now assert the wait, its text, and that
 the remedy loses nothing. Spin passes `REMOVED NODE_COUNT=4 MAX_ENTRY=4` with 5,924,097 states, and finds the loss with `NO_ADMISSION_WAIT`.

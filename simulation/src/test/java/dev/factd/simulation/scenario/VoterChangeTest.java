@@ -3,6 +3,7 @@ package dev.factd.simulation.scenario;
 import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.ChangeMembershipRequest;
@@ -13,11 +14,14 @@ import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults during and after the replacement of a voter. */
 class VoterChangeTest {
@@ -139,6 +143,29 @@ class VoterChangeTest {
       assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
       assertThat(context.cluster.getNode(2).getProcess().isRunning()).isFalse();
     }
+  }
+
+  /** Nodes 0 to 2 have the disks and get the messages that two ordinary restarts would cause. */
+  @Test
+  @ExpectedToFail(
+      value = "old copies of two of three voters look like two ordinary restarts",
+      withExceptions = OpenBugException.class)
+  void oldCopiesOfARemovedNodeAndAMemberElectNoLeader() {
+    TestCluster context = TestCluster.startWithSpareNode(1, 3);
+    SimulatedConsensus consensus = context.cluster.getConsensus();
+    List.of(0, 1, 2).forEach(context::waitUntilReady);
+    Disk memberCopy = consensus.copyDisk(1);
+    Disk removedCopy = consensus.copyDisk(2);
+    context.network.dropMessages(matchNode(0));
+    replaceNode(context, 2);
+    context.waitUntil(() -> consensus.getSavedLayout(2).getRemovedNodesList().contains(2));
+
+    context.network.dropMessages(matchNode(3));
+    context.restartWithDisk(1, memberCopy);
+    context.restartWithDisk(2, removedCopy);
+    context.runFor(10_000);
+
+    assertBugIsFixed(() -> assertThat(hasLeader(context, ROOT_GROUP)).isFalse());
   }
 
   private static void assertNodeTwoIsNotAdmitted(TestCluster context) {
