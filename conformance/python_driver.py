@@ -40,6 +40,13 @@ class Operations:
     def put(self, key: str, value: str) -> int:
         return self._client.put(key, value.encode()).revision
 
+    def put_expiring(self, key: str, value: str, ttl_s: int) -> int:
+        return self._client.put(key, value.encode(), ttl_s=ttl_s).version
+
+    def publish_expiring(self, key: str, value: str, ttl_s: int) -> None:
+        self._publisher.publish(key, value.encode(), ttl_s=ttl_s)
+        self._publisher.flush()
+
     def compare_and_set(self, key: str, version: int, value: str) -> bool:
         return self._client.compare_and_set(key, version, value.encode()).outcome == WriteOutcome.WRITE_OUTCOME_APPLIED
 

@@ -72,6 +72,15 @@ def test_evidence_is_written_read_and_deleted(sdk: Driver, name: str) -> None:
             sdk.call(str(operation), *arguments)
 
 
+def test_record_expires_unless_it_is_renewed(sdk: Driver, name: str) -> None:
+    renewed_key = f"{name}/renewed"
+    version = sdk.call("put_expiring", renewed_key, "1", 2)
+    assert sdk.call("put_expiring", renewed_key, "1", 600) == version
+    sdk.call("publish_expiring", name, "1", 2)
+    wait_until(lambda: sdk.call("get", name) is None)
+    assert sdk.call("get", renewed_key) == "1"
+
+
 def test_explain_lists_inputs_in_the_order_of_the_reads(sdk: Driver, cluster: Cluster, name: str) -> None:
     keys = [f"{name}/first", f"{name}/second"]
     for key in keys:

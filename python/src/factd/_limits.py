@@ -16,6 +16,7 @@ BATCH_BYTES = 1 << 20
 # About 3 years, or less if the platform's locks require it. gRPC's deadline overflows after the year 2262.
 _MAX_TIMEOUT_S = min(1e8, threading.TIMEOUT_MAX)
 _MAX_UINT32 = (1 << 32) - 1
+_MAX_TTL_S = 2_147_483
 
 Item = TypeVar("Item")
 
@@ -28,6 +29,15 @@ def clamp_timeout(timeout_s: float) -> float:
 def convert_to_milliseconds(duration_s: float) -> int:
     """Return the value of a uint32 field: rounded up, and at most about 49 days."""
     return math.ceil(min(duration_s * 1000, _MAX_UINT32))
+
+
+def convert_ttl(ttl_s: float | None) -> int:
+    """Return the value of `Put.ttl_ms`."""
+    if ttl_s is None:
+        return 0
+    if not 0 < ttl_s <= _MAX_TTL_S:
+        raise create_invalid_argument(f"ttl_s must be above 0 and at most {_MAX_TTL_S}, got {ttl_s}")
+    return convert_to_milliseconds(ttl_s)
 
 
 def check_key(key: str) -> None:

@@ -8,7 +8,7 @@ from typing import Self, TypeVar
 from factd._calls import Call, fetch_topology, send_read
 from factd._cluster import Cluster
 from factd._fork import add_fork_listener, detect_fork
-from factd._limits import check_key_collection, check_value, convert_to_milliseconds, split_into_batches
+from factd._limits import check_key_collection, check_value, convert_to_milliseconds, convert_ttl, split_into_batches
 from factd._lookups import look_up_batch
 from factd._signals import run_close
 from factd._writes import Writer
@@ -120,11 +120,12 @@ class Client:
         """Apply `changes` atomically. A failed condition is the outcome CONDITION_FAILED, not an exception."""
         return self._writer.send_write(WriteRequest(changes=changes, conditions=conditions, max_hold_ms=max_hold_ms))
 
-    def put(self, key: str, value: bytes) -> WriteResponse:
-        return self.put_all({key: value})
+    def put(self, key: str, value: bytes, *, ttl_s: float | None = None) -> WriteResponse:
+        """Store a record. With `ttl_s`, it is deleted after that time unless it is written again, with any value."""
+        return self.put_all({key: value}, ttl_s=ttl_s)
 
-    def put_all(self, values: Mapping[str, bytes]) -> WriteResponse:
-        return self.write([_create_put(key, value) for key, value in values.items()])
+    def put_all(self, values: Mapping[str, bytes], *, ttl_s: float | None = None) -> WriteResponse:
+        return self.write([_create_put(key, value, ttl_s) for key, value in values.items()])
 
     def compare_and_set(self, key: str, expected_version: int, value: bytes) -> WriteResponse:
         """Write only if the record has `expected_version`. Version 0 means that it is absent."""
@@ -323,7 +324,7 @@ class Client:
             request.cursor = page.next_cursor
 
 
-def _create_put(key: str, value: bytes) -> Change:
+def _create_put(key: str, value: bytes, ttl_s: float | None = None) -> Change:
     # Protobuf would store None as an empty value.
     check_value(value)
-    return Change(put=Put(key=key, value=value))
+    return Change(put=Put(key=key, value=value, ttl_ms=convert_ttl(ttl_s)))

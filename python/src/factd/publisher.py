@@ -12,7 +12,7 @@ from multiprocessing.util import Finalize
 from factd._cluster import Cluster
 from factd._event import SignalSafeEvent
 from factd._fork import ProcessOwner
-from factd._limits import check_key, check_value, split_into_batches
+from factd._limits import check_key, check_value, convert_ttl, split_into_batches
 from factd._locks import LockSet
 from factd._signals import check_is_not_held, release_leaked_locks, run_close
 from factd._streams import LOGGER, Stream, StreamSet, start_thread
@@ -87,13 +87,14 @@ class Publisher:
         # Unlike atexit, this also runs when a multiprocessing child ends, and never in a forked copy.
         self._exit_handler = Finalize(None, self._flush_at_exit, exitpriority=0)
 
-    def publish(self, key: str, value: bytes) -> None:
-        """Queue a value. This never blocks."""
+    def publish(self, key: str, value: bytes, *, ttl_s: float | None = None) -> None:
+        """Queue a value. This never blocks. See Client.put for `ttl_s`."""
         self._owner.check_is_current()
         check_key(key)
         check_value(value)
+        ttl_ms = convert_ttl(ttl_s)
         try:
-            self._sender.add_value(key, value)
+            self._sender.add_value(key, value, ttl_ms)
         except FactdError:
             # This includes the refusal of a signal handler's call, whose interrupted caller still needs its locks.
             raise
@@ -173,14 +174,14 @@ class _Sender:
         self._refusal: PermanentError | None = None
         start_thread("publisher", self._run_timers)
 
-    def add_value(self, key: str, value: bytes) -> None:
+    def add_value(self, key: str, value: bytes, ttl_ms: int = 0) -> None:
         with self._lock:
             if error := self._stop_error or self._refusal:
                 raise error
             if key not in self._newest_locks and len(self._latest_values) >= _MAX_PENDING_COUNT:
                 raise RetryableError(ErrorCode.ERROR_CODE_OVERLOADED, f"{_MAX_PENDING_COUNT} keys are unacknowledged")
             # The id is never resolved, because a replaced value may stay in flight without an outcome.
-            request = WriteRequest(changes=[Change(put=Put(key=key, value=value))])
+            request = WriteRequest(changes=[Change(put=Put(key=key, value=value, ttl_ms=ttl_ms))])
             try:
                 self._queue_value(key, request, self._writer.register_write(request, self._newest_locks.get(key)))
             except BaseException:

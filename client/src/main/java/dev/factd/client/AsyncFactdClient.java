@@ -1,5 +1,6 @@
 package dev.factd.client;
 
+import com.google.common.base.Preconditions;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -22,6 +23,7 @@ import dev.factd.protocol.GetTopologyRequest;
 import dev.factd.protocol.HoldPolicy;
 import dev.factd.protocol.InitClusterRequest;
 import dev.factd.protocol.InitClusterResponse;
+import dev.factd.protocol.Limits;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
 import dev.factd.protocol.LookupRequest;
@@ -112,6 +114,16 @@ public final class AsyncFactdClient {
   /** Stores an evidence record. */
   public CompletableFuture<WriteResponse> put(String key, ByteString value) {
     return writeChange(createPut(key, value));
+  }
+
+  /**
+   * Stores an evidence record that is deleted after {@code ttl}, unless it is written again.
+   * Repeating the value renews it, and makes no fact stale.
+   *
+   * @throws IllegalArgumentException unless {@code ttl} is between 1 ms and about 24 days
+   */
+  public CompletableFuture<WriteResponse> put(String key, ByteString value, Duration ttl) {
+    return writeChange(createPut(key, value, ttl));
   }
 
   /** Stores evidence records atomically. */
@@ -398,9 +410,9 @@ public final class AsyncFactdClient {
   }
 
   /** See {@link Publisher#publish}. */
-  CompletableFuture<WriteResponse> publish(String key, ByteString value) {
-    WriteRequest request = WriteRequest.newBuilder().addChanges(createPut(key, value)).build();
-    return writes.publishValue(key, request, timeoutNanos);
+  CompletableFuture<WriteResponse> publish(Change.Builder put) {
+    WriteRequest request = WriteRequest.newBuilder().addChanges(put).build();
+    return writes.publishValue(put.getPut().getKey(), request, timeoutNanos);
   }
 
   private <Q extends Message, R> CompletableFuture<R> submitRead(
@@ -422,7 +434,19 @@ public final class AsyncFactdClient {
         .build();
   }
 
-  private static Change.Builder createPut(String key, ByteString value) {
+  static Change.Builder createPut(String key, ByteString value) {
     return Change.newBuilder().setPut(Put.newBuilder().setKey(key).setValue(value));
+  }
+
+  static Change.Builder createPut(String key, ByteString value, Duration ttl) {
+    Preconditions.checkArgument(
+        ttl.compareTo(Duration.ofMillis(1)) >= 0
+            && ttl.compareTo(Duration.ofMillis(Limits.MAX_TTL_MILLIS)) <= 0,
+        "ttl must be between 1 and %s ms, got %s",
+        Limits.MAX_TTL_MILLIS,
+        ttl);
+    Change.Builder change = createPut(key, value);
+    change.getPutBuilder().setTtlMs((int) ttl.toMillis());
+    return change;
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import dev.factd.client.internal.Cluster;
 import dev.factd.client.internal.Timers;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.WriteResponse;
 import java.time.Duration;
 import java.util.Collections;
@@ -59,9 +60,20 @@ public final class Publisher {
   }
 
   /** Returns the response to the write of this value, or of the later value that replaced it. */
-  @SuppressWarnings("UndefinedEquals") // The map compares identities.
   public CompletableFuture<WriteResponse> publish(String key, ByteString value) {
-    CompletableFuture<WriteResponse> write = client.publish(key, value);
+    return publishPut(AsyncFactdClient.createPut(key, value));
+  }
+
+  /**
+   * Publishes a value that expires; see {@link AsyncFactdClient#put(String, ByteString, Duration)}.
+   */
+  public CompletableFuture<WriteResponse> publish(String key, ByteString value, Duration ttl) {
+    return publishPut(AsyncFactdClient.createPut(key, value, ttl));
+  }
+
+  @SuppressWarnings("UndefinedEquals") // The map compares identities.
+  private CompletableFuture<WriteResponse> publishPut(Change.Builder put) {
+    CompletableFuture<WriteResponse> write = client.publish(put);
     long nowNanos = System.nanoTime();
     PendingValue pending =
         new PendingValue(

@@ -22,6 +22,9 @@ public final class Limits {
   public static final int MAX_HOLD_POLICY_COUNT = 1024;
   public static final int MAX_HOLD_MILLIS = 16_000;
 
+  /** About 24 days. */
+  public static final int MAX_TTL_MILLIS = Integer.MAX_VALUE;
+
   /** The functions of one shard that have a stale fact or a worker. */
   public static final int MAX_FUNCTION_COUNT = 16_384;
 

@@ -150,6 +150,8 @@ public final class Simulation {
     Invariant.CLUSTER_CONVERGES.checkProgress(
         scheduler.runUntil(started::isDone, 30 * SECOND), () -> "the cluster does not start");
 
+    ClusterChanges clusterChanges = new ClusterChanges(seed, transport, workload);
+    clusterChanges.start();
     FaultInjector faults = new FaultInjector(cluster);
     faults.start(/* hasDuplicateProcesses= */ seed % 7 == 0);
     Operator operator = new Operator(cluster, transport);
@@ -167,6 +169,7 @@ public final class Simulation {
     workload.stop();
 
     Convergence convergence = new Convergence(cluster, transport, workload, catalog);
+    clusterChanges.waitUntilDone(convergence, graph.getEvidenceKeys());
     convergence.waitForConvergence(graph.getEvidenceKeys());
     graph.getEvidenceKeys().stream().limit(3).forEach(convergence::waitForDependents);
 

@@ -30,6 +30,9 @@ public final class GetCommand extends ClientCommand {
     int exitStatus = ExitStatus.OK;
     for (EvidenceRecord record : client.getAll(keys).getRecordsList()) {
       String state = "version " + record.getVersion() + "  " + Text.formatBytes(record.getValue());
+      if (record.hasTtlRemainingMs()) {
+        state += "  expires in " + Math.ceilDiv(record.getTtlRemainingMs(), 1000) + " s";
+      }
       if (record.getVersion() == 0) {
         state = "NOT_FOUND";
         exitStatus = ExitStatus.NOT_FOUND;

@@ -3,6 +3,7 @@ package dev.factd.cli.evidence;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.factd.cli.common.CommandException;
+import dev.factd.cli.common.DurationConverter;
 import dev.factd.cli.common.WriteCommand;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Limits;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,19 @@ public final class PutCommand extends WriteCommand {
       description = "Read the value of a single key from a file; - is standard input.")
   private @Nullable Path valueFile;
 
+  @Option(
+      names = "--ttl",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "Delete the records after this time, unless they are written again.")
+  private @Nullable Duration ttl;
+
   @Override
   protected List<Change> createChanges() throws IOException {
+    if (ttl != null && ttl.isZero()) {
+      throw CommandException.createInvalidInput(
+          "--ttl must be positive; omit it for a record that does not expire");
+    }
     if (valueFile != null) {
       if (arguments.size() != 1) {
         throw CommandException.createInvalidInput("--value-file expects one key and no value");
@@ -50,8 +63,11 @@ public final class PutCommand extends WriteCommand {
         .toList();
   }
 
-  private static Change createPut(String key, ByteString value) {
-    return Change.newBuilder().setPut(Put.newBuilder().setKey(key).setValue(value)).build();
+  private Change createPut(String key, ByteString value) {
+    int ttlMillis = ttl == null ? 0 : (int) ttl.toMillis();
+    return Change.newBuilder()
+        .setPut(Put.newBuilder().setKey(key).setValue(value).setTtlMs(ttlMillis))
+        .build();
   }
 
   private static ByteString readValue(Path file) throws IOException {

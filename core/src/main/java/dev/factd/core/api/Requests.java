@@ -11,6 +11,7 @@ import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.InputKey;
 import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.Put;
 import dev.factd.protocol.WriteRequest;
 import java.util.List;
 
@@ -91,11 +92,11 @@ public final class Requests {
     request.getConditionsList().forEach(condition -> checkKey("condition key", condition.getKey()));
     for (Change change : request.getChangesList()) {
       switch (change.getChangeCase()) {
-        case PUT ->
-            checkLimit(
-                "the size of value in bytes",
-                change.getPut().getValue().size(),
-                Limits.MAX_VALUE_BYTES);
+        case PUT -> {
+          Put put = change.getPut();
+          checkLimit("the size of value in bytes", put.getValue().size(), Limits.MAX_VALUE_BYTES);
+          checkLimit("ttl_ms", Integer.toUnsignedLong(put.getTtlMs()), Limits.MAX_TTL_MILLIS);
+        }
         case REDEFINE_FACT -> checkDefinition(change.getRedefineFact());
         case SET_FUNCTION_VERSION ->
             require(

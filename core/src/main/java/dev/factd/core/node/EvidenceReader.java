@@ -32,7 +32,7 @@ final class EvidenceReader {
       EvidenceRecord record =
           row == null || row.isDeleted() || !row.key().toStringUtf8().equals(key)
               ? EvidenceRecord.newBuilder().setKey(key).build()
-              : toRecord(row);
+              : toRecord(row, table);
       byteCount += record.getSerializedSize();
       Requests.checkLimit("the response size in bytes", byteCount, Limits.MAX_MESSAGE_BYTES / 2);
       response.addRecords(record);
@@ -55,17 +55,18 @@ final class EvidenceReader {
                   || !row.key().toStringUtf8().startsWith(request.getPrefix())) {
                 return 0;
               }
-              response.addRecords(toRecord(row));
+              response.addRecords(toRecord(row, table));
               return row.value().size();
             });
     return response.setNextCursor(nextCursor).build();
   }
 
-  private static EvidenceRecord toRecord(RootRecord row) {
-    return EvidenceRecord.newBuilder()
-        .setKeyBytes(row.key())
-        .setVersion(row.version())
-        .setValue(row.value())
-        .build();
+  private static EvidenceRecord toRecord(RootRecord row, EvidenceTable table) {
+    EvidenceRecord.Builder record = EvidenceRecord.newBuilder();
+    if (row.deadlineMillis() != 0) {
+      record.setTtlRemainingMs(
+          (int) Math.max(1, row.deadlineMillis() - 1 - table.getClockMillis()));
+    }
+    return record.setKeyBytes(row.key()).setVersion(row.version()).setValue(row.value()).build();
   }
 }

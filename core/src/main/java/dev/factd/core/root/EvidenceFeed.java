@@ -70,6 +70,7 @@ final class EvidenceFeed {
   // Invariant: state.table.getRevision() <= receivedRevision. Any thread may read it.
   private volatile long receivedRevision;
   private long knownStableRevision;
+  private LogClock clock;
 
   // Empty, or the voters of a committed configuration as of receivedRevision or later. The
   // source of an entry also supplies them.
@@ -81,6 +82,7 @@ final class EvidenceFeed {
     this.loop = loop;
     this.budgets = budgets;
     this.applier = applier;
+    clock = new LogClock(0, loop.getNanoTime());
   }
 
   /** Takes the committed voters as of {@code logIndex}, unless the feed has a later entry. */
@@ -96,6 +98,11 @@ final class EvidenceFeed {
 
   long getReceivedRevision() {
     return receivedRevision;
+  }
+
+  /** Returns the clock that continues from the last received entry. */
+  LogClock getClock() {
+    return clock;
   }
 
   /** Returns the highest received revision that the peer has reported. */
@@ -123,6 +130,7 @@ final class EvidenceFeed {
     retained.add(new Link(receivedRevision, entry, loop.getNanoTime()));
     receivedRevision = entry.getRevision();
     voters = List.of();
+    clock = new LogClock(decoded.getClockMs(), loop.getNanoTime());
     learnStableRevision(decoded.getStableRevision());
     retainedBytes += entry.getPayload().size();
     while (retained.size() > MAX_RETAINED_COUNT || retainedBytes > budgets.getMaxFeedBytes()) {
@@ -143,6 +151,7 @@ final class EvidenceFeed {
     unstable.removeIf(received -> received.entry().getRevision() <= revision);
     if (revision > receivedRevision) {
       receivedRevision = revision;
+      clock = new LogClock(state.table.getClockMillis(), loop.getNanoTime());
       voters = List.of();
       retained.clear();
       retainedBytes = 0;

@@ -19,6 +19,9 @@ final class EvidenceRows {
   // The version times 2, plus 1 for a tombstone.
   final LongTable[] versions = new LongTable[KIND_COUNT];
 
+  // The deadlines of the evidence records that expire.
+  final LongTable deadlines = new LongTable(0);
+
   // Pairs of hash and version, oldest first apart from those that came from a snapshot.
   final LongArrayFIFOQueue tombstones = new LongArrayFIFOQueue();
   // The number of pairs in tombstones after the last freeTombstones.
@@ -59,7 +62,7 @@ final class EvidenceRows {
   }
 
   MemorySize getMemorySize() {
-    MemorySize size = MemorySize.ZERO;
+    MemorySize size = MemorySize.ofOffHeap(deadlines.getMemoryBytes());
     for (int kind = 0; kind < KIND_COUNT; kind++) {
       size =
           size.plus(records[kind].getMemorySize())
@@ -74,6 +77,11 @@ final class EvidenceRows {
       newestDefinitionRevision = Math.max(newestDefinitionRevision, record.version());
     }
     records[KeyHash.getKind(hash)].put(hash, encoded);
+    if (record.deadlineMillis() != 0) {
+      deadlines.put(hash, record.deadlineMillis());
+    } else if (deadlines.getSize() > 0) {
+      deadlines.remove(hash);
+    }
     long stored = record.version() * 2 + (isTombstone ? 1 : 0);
     // A function whose first version was only repeated has a row without a version.
     long previous = stored == 0 ? 0 : versions[KeyHash.getKind(hash)].put(hash, stored);

@@ -25,9 +25,15 @@ public final class EvidenceTable {
   private volatile long revision;
   private volatile long droppedThrough;
   private volatile long recoveryEpoch;
+  private long clockMillis;
 
   public long getRevision() {
     return revision;
+  }
+
+  /** Returns the {@link LogClock} time of {@link #getRevision}. Runs on the node loop. */
+  public long getClockMillis() {
+    return clockMillis;
   }
 
   /**
@@ -164,6 +170,10 @@ public final class EvidenceTable {
 
   void setRevision(long revision) {
     this.revision = revision;
+  }
+
+  void setClockMillis(long millis) {
+    clockMillis = millis;
   }
 
   void setRecoveryEpoch(long epoch) {

@@ -9,8 +9,8 @@ import dev.factd.core.wire.RootEntry;
 import java.util.function.BiConsumer;
 
 /**
- * The root leader's periodic tasks: it publishes held writes, announces their schedule and drops
- * swept tombstones. Runs on the node loop.
+ * The root leader's periodic tasks: it publishes held writes, announces their schedule, expires
+ * records and drops swept tombstones. Runs on the node loop.
  */
 final class LeaderTicker {
   private final LeaderDirectory directory;
@@ -33,6 +33,7 @@ final class LeaderTicker {
       PeerMessage message = PeerMessage.newBuilder().setPublicationSchedule(schedule).build();
       layout.getNodesList().forEach(node -> sender.accept(node.getId(), message));
     }
+    leader.expirer.tick();
     long sweptRevision = findSweptRevision(Layouts.getShardMap(layout).shardCount());
     if (sweptRevision > droppingThrough) {
       droppingThrough = sweptRevision;

@@ -18,6 +18,7 @@ public final class RootBackup {
     header = contents.header();
     table.replaceRows(contents.rows());
     table.setRecoveryEpoch(header.getRecoveryEpoch());
+    table.setClockMillis(header.getClockMs());
     table.dropTombstones(header.getDroppedThrough());
   }
 

@@ -16,13 +16,14 @@ import java.util.List;
 final class RootLeader {
   private static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final int MAX_ENTRIES_IN_FLIGHT = 4;
-  private static final RootEntry RESERVATION =
-      RootEntry.newBuilder().setIsReservedIndex(true).build();
-  private static final byte[] RESERVATION_PAYLOAD = RESERVATION.toByteArray();
+  private static final byte[] RESERVATION_PAYLOAD =
+      RootEntry.newBuilder().setIsReservedIndex(true).build().toByteArray();
 
   final long term;
   final WriteCoalescer coalescer;
+  final RecordExpirer expirer;
   private final WriteSequencer sequencer;
+  private final LogClock clock;
   private final ConsensusGroup group;
   private final EventLoop loop;
   private final EvidenceTable table;
@@ -38,7 +39,14 @@ final class RootLeader {
   private long flushedNanos;
   private boolean isStopped;
 
-  RootLeader(long term, ConsensusGroup group, EventLoop loop, RootState state, Pacing pacing) {
+  RootLeader(
+      long term,
+      ConsensusGroup group,
+      EventLoop loop,
+      RootState state,
+      Pacing pacing,
+      LogClock clock) {
+    this.clock = clock;
     this.pacing = pacing;
     this.flushedNanos = loop.getNanoTime();
     this.term = term;
@@ -48,7 +56,8 @@ final class RootLeader {
     this.flush = new CoalescedTask(loop, this::flushEntry);
     this.flushTimer = new CoalescedTask(loop, this::queueFlush);
     this.coalescer = new WriteCoalescer(loop, state.holdPolicies, this::addWrites);
-    this.sequencer = new WriteSequencer(state::hasResult, coalescer::submitWrite);
+    this.sequencer = new WriteSequencer(state::hasResult, this::coalesceWrite);
+    this.expirer = new RecordExpirer(this, table);
   }
 
   /** Whether a log entry only reserves its index, and so is no revision. */
@@ -64,7 +73,19 @@ final class RootLeader {
   }
 
   void appendEntry(RootEntry next) {
-    byte[] payload = RootEntries.encodeEntry(next);
+    appendPayload(
+        RootEntries.encodeEntry(
+            next.toBuilder()
+                .setClockMs(getClockMillis())
+                .setWallClockMs(loop.getWallClockMillis())
+                .build()));
+  }
+
+  long getClockMillis() {
+    return clock.getMillisAt(loop.getNanoTime());
+  }
+
+  private void appendPayload(byte[] payload) {
     entriesInFlight++;
     bytesInFlight += payload.length;
     group.append(term, payload);
@@ -83,6 +104,23 @@ final class RootLeader {
 
   void onWriteApplied(WriteRequest request) {
     sequencer.onWriteApplied(request);
+  }
+
+  /** A renewal makes nothing stale, so no repair gains from holding it. */
+  private void coalesceWrite(WriteRequest request) {
+    coalescer.submitWrite(
+        isRenewal(request) ? request.toBuilder().setMaxHoldMs(0).build() : request);
+  }
+
+  private boolean isRenewal(WriteRequest request) {
+    for (Change change : request.getChangesList()) {
+      RootRecord row =
+          change.getPut().getTtlMs() == 0 ? null : table.getRecord(Changes.getHash(change));
+      if (row == null || row.isDeleted() || !row.value().equals(change.getPut().getValue())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -163,7 +201,7 @@ final class RootLeader {
     if (mayOverwriteVersion(entry.getWritesList())) {
       // The entry's revision becomes the version of the last write's value. An overwritten write
       // that reported it could replace that value unread, by compare-and-set.
-      appendEntry(RESERVATION);
+      appendPayload(RESERVATION_PAYLOAD);
       entry.setFollowsReservedIndex(true);
     }
     appendEntry(entry.build());

@@ -15,6 +15,7 @@ import dev.factd.core.table.KeyHash;
  * @param writtenRevision the revision that last wrote the key; it exceeds {@code version} after an
  *     unconditional put of the same value
  * @param deletedRevision for a redefined fact, the last delete before the redefinition, or 0
+ * @param deadlineMillis the {@link LogClock} time at which an evidence record expires, or 0
  */
 public record RootRecord(
     ByteString key,
@@ -23,10 +24,11 @@ public record RootRecord(
     boolean isDeleted,
     ByteString value,
     long writtenRevision,
-    long deletedRevision) {
+    long deletedRevision,
+    long deadlineMillis) {
   public RootRecord(
       ByteString key, long version, long valueVersion, boolean isDeleted, ByteString value) {
-    this(key, version, valueVersion, isDeleted, value, version, 0);
+    this(key, version, valueVersion, isDeleted, value, version, 0, 0);
   }
 
   static RootRecord decode(byte[] bytes) {
@@ -42,7 +44,8 @@ public record RootRecord(
         (deletion & 1) != 0,
         reader.readSlice(),
         reader.hasRemaining() ? reader.readVarint() : version,
-        deletion >>> 1);
+        deletion >>> 1,
+        reader.hasRemaining() ? reader.readVarint() : 0);
   }
 
   byte[] encode(ByteWriter writer) {
@@ -52,8 +55,11 @@ public record RootRecord(
         .writeVarint(valueVersion)
         .writeVarint(deletedRevision << 1 | (isDeleted ? 1 : 0))
         .writeBytes(value);
-    if (writtenRevision != version) {
+    if (writtenRevision != version || deadlineMillis != 0) {
       writer.writeVarint(writtenRevision);
+    }
+    if (deadlineMillis != 0) {
+      writer.writeVarint(deadlineMillis);
     }
     return writer.takeBytes();
   }

@@ -342,7 +342,7 @@ public final class RootReplica implements StateMachine {
 
   @Override
   public void onLeaderStart(long term) {
-    leader = new RootLeader(term, getGroup(), loop, state, barrier.getPacing());
+    leader = new RootLeader(term, getGroup(), loop, state, barrier.getPacing(), feed.getClock());
     leaderStartRevision = feed.getReceivedRevision();
     leaderTicker.startTerm(state.table.getDroppedThrough());
     RootEntry.Builder firstEntry =

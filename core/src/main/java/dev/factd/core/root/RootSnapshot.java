@@ -37,6 +37,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
       // A recovery may have lost the entry that dropped later tombstones.
       state.table.setDroppedThrough(header.getDroppedThrough());
       state.table.setRevision(header.getRevision());
+      state.table.setClockMillis(header.getClockMs());
       state.confirmedRevision = header.getConfirmedRevision();
       state.history = history;
       state.layout = header.getLayout();
@@ -56,6 +57,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
             .setRevision(state.table.getRevision())
             .setDroppedThrough(state.table.getDroppedThrough())
             .setRecoveryEpoch(state.table.getRecoveryEpoch())
+            .setClockMs(state.table.getClockMillis())
             .setConfirmedRevision(state.confirmedRevision)
             .addAllTerms(state.termHistory.terms())
             .setLayout(state.layout)

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Expiry;
 import dev.factd.core.wire.FunctionRow;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies stable root entries, identically on every node. Runs on the node loop. */
 final class RootState {
   /** See {@code RootEntry.format_version}. */
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   /** The effects of one entry. {@code responses} is parallel to its writes. */
   record Applied(LongArrayList changedHashes, List<WriteResponse> responses) {}
@@ -84,6 +85,8 @@ final class RootState {
     termHistory = termHistory.withRevision(revision, entry.getTermId());
     isFormatOne = entry.getFormatVersion() == 0;
     isBeforeFormatThree = entry.getFormatVersion() < 3;
+    table.setClockMillis(entry.getClockMs());
+    entry.getExpiriesList().forEach(expiry -> applyExpiry(revision, expiry));
     List<WriteResponse> responses = new ArrayList<>(entry.getWritesCount());
     for (LoggedWrite write : entry.getWritesList()) {
       WriteResponse response = history.findResult(write.getRequest().getId());
@@ -123,6 +126,14 @@ final class RootState {
     return new Applied(changedHashes, responses);
   }
 
+  private void applyExpiry(long revision, Expiry expiry) {
+    RootRecord row = table.getRecord(expiry.getKeyHash());
+    if (row != null && row.writtenRevision() == expiry.getWrittenRevision()) {
+      RootRecord tombstone = new RootRecord(row.key(), revision, revision, true, ByteString.EMPTY);
+      stagedRows.put(expiry.getKeyHash(), new StagedRow(tombstone, 0));
+    }
+  }
+
   /** A node that skipped a change would answer VALID for the facts that the change makes stale. */
   private static void checkIsKnown(long revision, RootEntry entry) {
     FeatureLevel.checkIsSupported(entry.getLayout());
@@ -152,7 +163,10 @@ final class RootState {
       for (long hash : table.getRows().getRecords(KeyHash.EVIDENCE).collectAll()) {
         RootRecord row = table.getRecord(hash);
         if (row != null && !row.isDeleted() && row.writtenRevision() > confirmedRevision) {
-          table.put(hash, new RootRecord(row.key(), epoch, epoch, false, row.value()));
+          table.put(
+              hash,
+              new RootRecord(
+                  row.key(), epoch, epoch, false, row.value(), epoch, 0, row.deadlineMillis()));
         }
       }
     }
@@ -298,6 +312,9 @@ final class RootState {
     return switch (change.getChangeCase()) {
       case PUT -> {
         ByteString value = change.getPut().getValue();
+        long ttlMillis = Integer.toUnsignedLong(change.getPut().getTtlMs());
+        // The entry's stamp is rounded down.
+        long deadline = ttlMillis == 0 ? 0 : table.getClockMillis() + ttlMillis + 1;
         RootRecord published = stagedRows.containsKey(hash) ? table.getRecord(hash) : previous;
         if (!isFormatOne
             && !conditionalHashes.contains(hash)
@@ -305,11 +322,18 @@ final class RootState {
             && !published.isDeleted()
             && published.value().equals(value)) {
           yield new RootRecord(
-              key, published.version(), published.valueVersion(), false, value, revision, 0);
+              key,
+              published.version(),
+              published.valueVersion(),
+              false,
+              value,
+              revision,
+              0,
+              deadline);
         }
         long valueVersion =
             live != null && live.value().equals(value) ? live.valueVersion() : revision;
-        yield new RootRecord(key, revision, valueVersion, false, value);
+        yield new RootRecord(key, revision, valueVersion, false, value, revision, 0, deadline);
       }
       case DELETE_EVIDENCE -> live == null ? null : tombstone;
       case DELETE_FACT -> tombstone;
@@ -321,7 +345,8 @@ final class RootState {
               false,
               change.getRedefineFact().toByteString(),
               revision,
-              findDeletedRevision(hash));
+              findDeletedRevision(hash),
+              0);
       case INVALIDATE_FACT ->
           previous == null
               ? new RootRecord(key, revision, 0, false, ByteString.EMPTY)
@@ -332,7 +357,8 @@ final class RootState {
                   previous.isDeleted(),
                   previous.value(),
                   revision,
-                  previous.deletedRevision());
+                  previous.deletedRevision(),
+                  0);
       case SET_FUNCTION_VERSION -> {
         int version = change.getSetFunctionVersion().getVersion();
         FunctionRow row = FunctionHistory.decodeRow(previous);
@@ -346,7 +372,7 @@ final class RootState {
         }
         long kept = previous == null ? 0 : previous.version();
         ByteString value = FunctionHistory.addRepeat(row, revision).build().toByteString();
-        yield new RootRecord(key, kept, kept, false, value, revision, 0);
+        yield new RootRecord(key, kept, kept, false, value, revision, 0, 0);
       }
       case SET_HOLD_POLICY -> {
         HoldPolicy policy = change.getSetHoldPolicy();

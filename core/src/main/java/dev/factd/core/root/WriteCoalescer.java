@@ -101,6 +101,15 @@ final class WriteCoalescer {
     }
   }
 
+  /** Publishes the held writes of a key now. Returns false if it has none. */
+  boolean publishHeldWrites(long keyHash) {
+    Group group = groupsByKey.get(keyHash);
+    if (group != null) {
+      publishGroup(group, loop.getNanoTime());
+    }
+    return group != null;
+  }
+
   void recordReport(RepairReport report) {
     long now = loop.getNanoTime();
     for (long keyHash : report.getRunningKeyHashesList()) {

@@ -35,7 +35,8 @@ class RootLeaderTest {
               (_, _, arguments) -> uncommittedPayloads.add((byte[]) arguments[1])),
           new StoppedLoop(),
           new RootState(new EvidenceTable()),
-          new Pacing());
+          new Pacing(),
+          new LogClock(0, 0));
 
   @Test
   void writesPastTheQueueLimitAreAppendedOnlyWhenTheirOriginRepeatsThem() throws IOException {

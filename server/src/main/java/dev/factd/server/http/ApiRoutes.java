@@ -45,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 /** Maps HTTP resources to the handlers of {@link NodeApi}. Thread-safe. */
 final class ApiRoutes {
   private static final List<String> WRITE_PARAMETERS = List.of("version", "max_hold_ms");
+  private static final List<String> PUT_PARAMETERS = List.of("version", "max_hold_ms", "ttl_ms");
   private static final List<String> LOOKUP_PARAMETERS = List.of("wait_ms", "include_stale_value");
 
   private final EventLoop lookupLoop =
@@ -60,7 +61,7 @@ final class ApiRoutes {
   List<Route> getRoutes() {
     return List.of(
         new Route("GET", "/v1/evidence/", READER, this::getEvidence),
-        new Route("PUT", "/v1/evidence/", WRITER, WRITE_PARAMETERS, this::putEvidence),
+        new Route("PUT", "/v1/evidence/", WRITER, PUT_PARAMETERS, this::putEvidence),
         new Route("DELETE", "/v1/evidence/", WRITER, WRITE_PARAMETERS, this::deleteEvidence),
         new Route("GET", "/v1/evidence", READER, List.of("prefix", "cursor"), this::scanEvidence),
         new Route("GET", "/v1/facts/", READER, LOOKUP_PARAMETERS, this::lookupFact),
@@ -100,8 +101,8 @@ final class ApiRoutes {
 
   private void putEvidence(HttpCall call) throws IOException {
     ByteString value = ByteString.copyFrom(call.readBody(Limits.MAX_VALUE_BYTES));
-    writeChange(
-        call, Change.newBuilder().setPut(Put.newBuilder().setKey(call.getKey()).setValue(value)));
+    Put.Builder put = Put.newBuilder().setKey(call.getKey()).setValue(value);
+    writeChange(call, Change.newBuilder().setPut(call.mergeParameters(put)));
   }
 
   private void deleteEvidence(HttpCall call) throws IOException {

@@ -97,6 +97,11 @@ public final class Workload {
     }
   }
 
+  /** Adds records with a time to live to the started load. */
+  public void startExpiringFeed() {
+    writeLoad.startExpiringFeed(() -> isActive);
+  }
+
   /** Stops new requests and client faults. Workers and subscribers go on. */
   public void stop() {
     isActive = false;

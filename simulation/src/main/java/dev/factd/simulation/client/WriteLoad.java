@@ -84,6 +84,25 @@ final class WriteLoad {
     }
   }
 
+  /** Starts a feed that renews a record, sometimes too late. */
+  void startExpiringFeed(BooleanSupplier isActive) {
+    Writer writer = new Writer(cluster, transport);
+    String key = graph.drawEvidenceKey();
+    long intervalNanos = drawIntervalNanos(30, 600);
+    scheduler.repeatWhile(
+        isActive,
+        intervalNanos,
+        () -> {
+          if (writer.getUnacknowledgedCount() == 0) {
+            Change.Builder put =
+                Writer.createPut(key, scheduler.drawBoolean(0.8) ? 1 : drawValue()).toBuilder();
+            put.getPutBuilder()
+                .setTtlMs(random.nextInt(1, (int) (3 * intervalNanos / MILLISECOND)));
+            sendAndReadBack(writer, WriteRequest.newBuilder().addChanges(put));
+          }
+        });
+  }
+
   void defineFacts(List<String> keys) {
     DefineRequest.Builder builder = DefineRequest.newBuilder();
     keys.stream().distinct().map(catalog::getInitialDefinition).forEach(builder::addDefinitions);

@@ -17,6 +17,7 @@ import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.oracle.NodeProbe;
 import dev.factd.simulation.oracle.RecordingNode;
+import dev.factd.simulation.oracle.RootLogRecorder;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.SimulatedProcess;
@@ -70,7 +71,9 @@ public final class SimulatedNode implements Environment, NodeProbe {
             .mapToObj(index -> process.createLoop("shard loop " + index))
             .toList();
     consensusFactory =
-        cluster.getConsensus().createFactory(nodeId, process, override, this::recordReplica);
+        RootLogRecorder.wrapFactory(
+            cluster.getConsensus().createFactory(nodeId, process, override, this::recordReplica),
+            cluster.getHistory());
     node =
         new Node(
             settings.createNodeConfig(

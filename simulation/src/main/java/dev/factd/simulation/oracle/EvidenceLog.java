@@ -2,8 +2,11 @@ package dev.factd.simulation.oracle;
 
 import static dev.factd.simulation.runtime.Invariant.CONDITION_IS_EVALUATED;
 import static dev.factd.simulation.runtime.Invariant.P1_ACKNOWLEDGED_WRITE_SURVIVES;
+import static dev.factd.simulation.runtime.Invariant.RECORD_EXPIRES_AFTER_TTL;
 import static dev.factd.simulation.runtime.Invariant.RULE_10_RETRY_APPLIES_ONCE;
 
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.Expiry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.Definition;
@@ -64,6 +67,7 @@ final class EvidenceLog {
             Long.compare(
                 second.request.getId().getSequence(), first.request.getId().getSequence()));
     newestFirst.forEach(this::addWrite);
+    history.rootEntries.headMap(lastRevision, true).forEach(this::addExpiries);
     history.evidenceReads.stream()
         .filter(read -> read.revision() <= lastRevision)
         .forEach(this::checkRead);
@@ -108,6 +112,40 @@ final class EvidenceLog {
         entry.candidateValues.add(value);
       }
     }
+  }
+
+  /** An expiry is a delete, unless its record has been written since the put that it names. */
+  private void addExpiries(long revision, History.LoggedEntry logged) {
+    for (Expiry expiry : logged.entry().getExpiriesList()) {
+      entries.forEach(
+          (key, keyEntries) -> {
+            if (KeyHash.of(key.kind().getNumber(), key.name()) == expiry.getKeyHash()
+                && Objects.equals(keyEntries.lowerKey(revision), expiry.getWrittenRevision())) {
+              checkTimeToLive(key, expiry.getWrittenRevision(), logged.entry().getClockMs());
+              Entry entry = new Entry();
+              entry.change = Change.newBuilder().setDeleteEvidence(key.name()).build();
+              entry.candidateValues.add(Values.ABSENT);
+              entry.writes.add(Write.createLogged(entry.change, revision, logged.commit()));
+              keyEntries.put(revision, entry);
+            }
+          });
+    }
+  }
+
+  private void checkTimeToLive(Key key, long putRevision, long expiryMillis) {
+    long elapsedMillis =
+        expiryMillis
+            - Objects.requireNonNull(history.rootEntries.get(putRevision)).entry().getClockMs();
+    RECORD_EXPIRES_AFTER_TTL.check(
+        Objects.requireNonNull(getEntries(key).get(putRevision)).writes.stream()
+            .flatMap(write -> write.request.getChangesList().stream())
+            .map(Change::getPut)
+            .anyMatch(
+                put ->
+                    put.getKey().equals(key.name())
+                        && put.getTtlMs() > 0
+                        && put.getTtlMs() <= elapsedMillis),
+        () -> key + " expired " + elapsedMillis + " ms after revision " + putRevision);
   }
 
   /** Returns whether a later write of the same client changed {@code key} by {@code revision}. */

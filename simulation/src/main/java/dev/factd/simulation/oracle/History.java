@@ -1,6 +1,8 @@
 package dev.factd.simulation.oracle;
 
 import dev.factd.consensus.RecoveryEpoch;
+import dev.factd.core.wire.RootEntry;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.FencingToken;
@@ -52,7 +54,17 @@ public final class History {
       this.request = request;
       this.start = start;
     }
+
+    /** Stands for a change that the cluster has made by itself, and acknowledges to no client. */
+    static Write createLogged(Change change, long revision, Instant commit) {
+      Write write = new Write(WriteRequest.newBuilder().addChanges(change).build(), commit);
+      write.response = WriteResponse.newBuilder().setRevision(revision).build();
+      return write;
+    }
   }
+
+  /** A root entry without its writes, and when the first node learned of its commit. */
+  record LoggedEntry(RootEntry entry, Instant commit) {}
 
   /** One attempt to create or delete a fact. It may take effect at any time before its end. */
   static final class Interval {
@@ -127,6 +139,7 @@ public final class History {
 
   final Scheduler scheduler;
   final Map<WriteId, Write> writes = new LinkedHashMap<>();
+  final NavigableMap<Long, LoggedEntry> rootEntries = new TreeMap<>();
   final Map<String, List<Interval>> defineAttempts = new HashMap<>();
   final List<EvidenceRead> evidenceReads = new ArrayList<>();
   final List<FactValue> factValues = new ArrayList<>();
@@ -171,6 +184,12 @@ public final class History {
   /** Returns the fact key of every lease so far, in the order of the grants. */
   public List<String> getLeasedKeys() {
     return grants.values().stream().map(grant -> grant.key).toList();
+  }
+
+  public int countExpiries() {
+    return rootEntries.values().stream()
+        .mapToInt(logged -> logged.entry().getExpiriesCount())
+        .sum();
   }
 
   /** Returns the notices of a fact by version. */

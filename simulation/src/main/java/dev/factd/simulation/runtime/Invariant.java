@@ -28,6 +28,8 @@ public enum Invariant {
   RULE_10_RETRY_APPLIES_ONCE,
   /** A compare-and-set is applied if and only if its condition holds. */
   CONDITION_IS_EVALUATED,
+  /** A record expires only after the time to live of its last put. */
+  RECORD_EXPIRES_AFTER_TTL,
   /** STALE and NOT_FOUND have a cause, and a version that was STALE is never VALID again. */
   STATUS_IS_JUSTIFIED,
   /** Every VALID result of a consistent lookup is current at the revision that it returns. */

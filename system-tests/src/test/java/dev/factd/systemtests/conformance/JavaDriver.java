@@ -109,6 +109,18 @@ public final class JavaDriver {
     String name = call.path(1).asText();
     return switch (call.path(0).asText()) {
       case "put" -> client.put(name, toBytes(call.path(2))).getRevision();
+      case "put_expiring" ->
+          client
+              .async()
+              .put(name, toBytes(call.path(2)), toDuration(call.path(3)))
+              .join()
+              .getVersion();
+      case "publish_expiring" ->
+          client
+              .createPublisher()
+              .publish(name, toBytes(call.path(2)), toDuration(call.path(3)))
+              .join()
+              .getVersion();
       case "compare_and_set" ->
           client.compareAndSet(name, call.path(2).asLong(), toBytes(call.path(3))).getOutcome()
               == WriteOutcome.WRITE_OUTCOME_APPLIED;

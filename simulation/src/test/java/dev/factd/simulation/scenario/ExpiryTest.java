@@ -1,0 +1,146 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.protocol.Change;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.simulation.client.Writer;
+import dev.factd.simulation.model.Key;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The root leader deletes a record whose time to live has ended. */
+class ExpiryTest {
+  @Test
+  void expiryMakesDependentsStale() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.defineFact(
+          "quote", TestCluster.createProgram(Integer.MAX_VALUE, 500, Key.ofEvidence("rate")));
+      long startMillis = getTimeMillis(context);
+      context.writeChange(createPut(1, 2_000));
+      context.startWorker();
+      context.waitUntilValid("quote");
+      assertThat(context.getEvidence("rate").getTtlRemainingMs()).isBetween(1_000, 2_000);
+
+      assertThat(waitForExpiry(context) - startMillis).isBetween(2_000L, 2_100L);
+
+      assertThat(context.lookupFact(1, "quote").getStatus())
+          .isEqualTo(FactStatus.FACT_STATUS_STALE);
+    }
+  }
+
+  @Test
+  void renewalsKeepTheVersionAndMakeNothingStale() {
+    try (TestCluster context = new TestCluster(1)) {
+      long version = context.writeChange(createPut(1, 1_000)).getVersion();
+      context.defineFact("quote", Key.ofEvidence("rate"));
+      context.startWorker();
+
+      for (int count = 0; count < 10; count++) {
+        context.runFor(500);
+        assertThat(context.writeChange(createPut(1, 1_000)).getVersion()).isEqualTo(version);
+      }
+
+      assertThat(context.cluster.getHistory().getNotices("quote")).hasSize(1);
+    }
+  }
+
+  @Test
+  void putWithoutATimeToLiveMakesTheRecordPermanent() {
+    try (TestCluster context = new TestCluster(1)) {
+      long version = context.writeChange(createPut(1, 500)).getVersion();
+
+      context.putEvidence("rate", 1);
+      context.runFor(3_000);
+
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
+      assertThat(context.getEvidence("rate").hasTtlRemainingMs()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void electionsNeitherRestartNorAdvanceAnExpiry(long skewMillis) {
+    try (TestCluster context = new TestCluster(1)) {
+      context.cluster.getNode(1).getProcess().setWallClockSkewMillis(skewMillis);
+      context.cluster.getNode(2).getProcess().setWallClockSkewMillis(-skewMillis);
+      long startMillis = getTimeMillis(context);
+      context.writeChange(createPut(1, 10_000));
+
+      context.runFor(3_500);
+      context.electLeader(ROOT_GROUP, 1);
+      context.runFor(3_500);
+      context.electLeader(ROOT_GROUP, 2);
+
+      assertThat(waitForExpiry(context) - startMillis).isBetween(10_000L, 10_200L);
+    }
+  }
+
+  @Test
+  void leaderThatStartedFromASnapshotExpiresTheRecordOnTime() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.cluster.crashNode(1);
+      long startMillis = getTimeMillis(context);
+      context.writeChange(createPut(1, 30_000));
+      for (int index = 0; index < 200; index++) {
+        context.putEvidence("unread", index);
+      }
+      context.runFor(10_000);
+
+      context.cluster.startNode(1);
+      context.waitUntilReady(1);
+      context.electLeader(ROOT_GROUP, 1);
+
+      assertThat(waitForExpiry(context) - startMillis).isBetween(30_000L, 31_200L);
+    }
+  }
+
+  @Test
+  void holdsNeitherDelayARenewalNorLetTheRecordExpire() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.defineFact(
+          "quote", TestCluster.createProgram(Integer.MAX_VALUE, 900, Key.ofEvidence("rate")));
+      context.startWorker();
+      context.waitUntilValid("quote");
+      context.writeChange(createPut(1, 5_000));
+      context.runFor(100);
+
+      assertThat(writeWithHold(context, createPut(1, 300)).getHeldMs()).isZero();
+      WriteResponse change = writeWithHold(context, createPut(2, 60_000));
+
+      assertThat(change.getHeldMs()).isBetween(200, 400);
+      assertThat(context.cluster.getHistory().countExpiries()).isZero();
+    }
+  }
+
+  private static WriteResponse writeWithHold(TestCluster context, Change change) {
+    CompletableFuture<WriteResponse> response = new CompletableFuture<>();
+    context.writer.sendWrite(WriteRequest.newBuilder().addChanges(change), response::complete);
+    return context.waitFor(response);
+  }
+
+  private static Change createPut(long value, int ttlMillis) {
+    Change.Builder change = Writer.createPut("rate", value).toBuilder();
+    change.getPutBuilder().setTtlMs(ttlMillis);
+    return change.build();
+  }
+
+  /** Returns the time at which a read first missed the record. */
+  private static long waitForExpiry(TestCluster context) {
+    for (int count = 0; context.getEvidence("rate").getVersion() != 0; count++) {
+      assertThat(count).as("reads of the record").isLessThan(3_000);
+      context.runFor(20);
+    }
+    return getTimeMillis(context);
+  }
+
+  private static long getTimeMillis(TestCluster context) {
+    return context.scheduler.getTimeNanos() / MILLISECOND;
+  }
+}
