@@ -21,7 +21,14 @@ from factd.v1.evidence_pb2 import (
     WriteResponse,
     WriteResponses,
 )
-from factd.v1.facts_pb2 import DefineRequest, DefineResponse, ScanFactsRequest, ScanFactsResponse
+from factd.v1.facts_pb2 import (
+    DefineRequest,
+    DefineResponse,
+    LookupRequest,
+    LookupResponse,
+    ScanFactsRequest,
+    ScanFactsResponse,
+)
 from factd.v1.notices_pb2 import ConsumeRequest, ConsumeResponse, Notice, NoticeBatch, SubscriptionIdentity
 from harness import wait_until
 
@@ -110,6 +117,7 @@ class FakeNode:
         self.relayed_ids: set[int] = set()
         self.relayed_stream_ids: set[int] = set()
         self.rejection_count = 0
+        self.lookup_key_counts: list[int] = []
         self.holds_writes = False
         self.writes: list[WriteRequest] = []
         self.defines: list[DefineRequest] = []
@@ -125,6 +133,7 @@ class FakeNode:
             "GetTopology": lambda *_: self.topology,
             "GetNodeStatus": lambda *_: NodeStatus(topology=self.topology),
             "Get": self._get,
+            "Lookup": self._look_up,
             "Write": self._write,
             "Define": self._define,
             "ScanFacts": self._scan_facts,
@@ -201,6 +210,18 @@ class FakeNode:
         # The Java SDK probes with reads, which must stay small.
         record = EvidenceRecord(version=1, value=b"" if b"factd.probe" in payload else self.value)
         return GetResponse(records=[record], revision=self.topology.revision)
+
+    def _look_up(self, payload: bytes, context: Any) -> LookupResponse:
+        """A fact's value is its key."""
+        keys = LookupRequest.FromString(payload).keys
+        self.lookup_key_counts.append(len(keys))
+        response = LookupResponse()
+        for key in keys:
+            if key:
+                response.results.add(status="FACT_STATUS_VALID", value=key.encode())
+            else:
+                response.results.add(error_code="ERROR_CODE_INVALID_ARGUMENT")
+        return response
 
     def _scan_facts(self, payload: bytes, context: Any) -> ScanFactsResponse:
         page = ScanFactsResponse()

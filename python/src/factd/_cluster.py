@@ -303,11 +303,13 @@ class Attempt(Generic[Response]):
         self._cluster = cluster
         self._future = future
         self._response_type = response_type
+        # The future's own timeouts use the wall clock, which can step back.
+        ended = self._ended = SignalSafeEvent()
+        future.add_done_callback(lambda _: ended.set())
 
     def wait_for_end(self, timeout_s: float = 0) -> bool:
         if timeout_s > 0:
-            with suppress(grpc.FutureTimeoutError):
-                self._future.exception(timeout_s)
+            self._ended.wait(timeout_s)
         return bool(self._future.done())
 
     def read_response(self) -> Response:
@@ -329,9 +331,7 @@ class Attempt(Generic[Response]):
 
     def close(self) -> None:
         """Cancel the call, or else leave it to end with its response or its connection. Call it once."""
+        # Otherwise its callback keeps the call from being collected, which would cancel it.
         if self.is_cancellable:
             self._future.cancel()
-        else:
-            # The callback keeps the call from being collected, which would cancel it.
-            self._future.add_done_callback(lambda _: None)
         self.connection.release_reference()

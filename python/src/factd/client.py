@@ -9,6 +9,7 @@ from factd._calls import Call, fetch_topology, send_read
 from factd._cluster import Cluster
 from factd._fork import add_fork_listener, detect_fork
 from factd._limits import check_key_collection, check_value, convert_to_milliseconds, convert_ttl, split_into_batches
+from factd._lookup_batcher import LookupBatcher
 from factd._lookups import look_up_batch
 from factd._signals import run_close
 from factd._writes import Writer
@@ -69,6 +70,7 @@ class Client:
     def __init__(self, options: ClientOptions | str | None = None) -> None:
         self._process_cluster = Cluster(options)
         self._process_writer = Writer(self._process_cluster)
+        self._lookup_batcher = LookupBatcher(self._process_cluster)
         # The open consumers and publishers, in the order of their creation.
         self._children: dict[NoticeConsumer | Publisher, None] = {}
         add_fork_listener(self)
@@ -109,6 +111,7 @@ class Client:
         self._process_cluster.reset_in_child()
         # With the parent's client id, the cluster would take the child's writes for retries.
         self._process_writer = Writer(self._process_cluster)
+        self._lookup_batcher = LookupBatcher(self._process_cluster)
         self._children = {}
 
     def _remove_child(self, child: NoticeConsumer | Publisher) -> None:
@@ -180,6 +183,9 @@ class Client:
 
     def lookup(self, key: str, *, wait_s: float = 0, include_stale_value: bool = False) -> LookupResult:
         """Return a fact, whose `value` is set only if it is VALID. `wait_s` waits for a repair, and prioritizes it."""
+        detect_fork()
+        if not wait_s and not include_stale_value and (result := self._lookup_batcher.try_lookup(key)) is not None:
+            return result
         return self.lookup_all([key], wait_s=wait_s, include_stale_value=include_stale_value)[0]
 
     def lookup_all(
