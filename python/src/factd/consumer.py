@@ -3,8 +3,10 @@
 import inspect
 import secrets
 import threading
+from collections import Counter
 from collections.abc import Callable
 from queue import SimpleQueue
+from weakref import WeakKeyDictionary
 
 from factd._cluster import Cluster
 from factd._event import SignalSafeEvent
@@ -60,12 +62,15 @@ class NoticeConsumer(Service):
 
     def _handle_batches(self) -> None:
         try:
-            for stream, batch in iter(self._receiver.batches.get, None):
+            for stream, batch, revocation_count in iter(self._receiver.batches.get, None):
                 self._receiver.count_queued_bytes(-batch.ByteSize())
                 if self._termination.event.is_set():
                     break
-                # The next stream repeats the batches of one that has ended.
-                if not stream.ended.is_set():
+                # Another stream repeats the batches of one that has ended, or has lost their shard.
+                if (
+                    not stream.ended.is_set()
+                    and self._receiver.revocation_counts[stream][batch.shard] == revocation_count
+                ):
                     self._deliver_new_notices(batch)
                     acknowledgement = Acknowledgement(shard=batch.shard, version=batch.last_version)
                     stream.send_request(ConsumeRequest(acknowledgements=[acknowledgement]))
@@ -111,8 +116,12 @@ class _Receiver:
     """Queues the batches of all streams. It stops reading them while the queue is full."""
 
     def __init__(self, subscription: str, termination: Termination) -> None:
-        self.batches: SimpleQueue[tuple[Stream, NoticeBatch] | None] = SimpleQueue()
-        self._hello = ConsumerHello(subscription=subscription, consumer_id=secrets.randbits(64) | 1)
+        self.batches: SimpleQueue[tuple[Stream, NoticeBatch, int] | None] = SimpleQueue()
+        # By stream and shard.
+        self.revocation_counts: WeakKeyDictionary[Stream, Counter[int]] = WeakKeyDictionary()
+        self._hello = ConsumerHello(
+            subscription=subscription, consumer_id=secrets.randbits(64) | 1, accepts_revocations=True
+        )
         self._termination = termination
         self._subscription_ids: dict[int, int] = {}
         self._lock = threading.Lock()
@@ -130,6 +139,7 @@ class _Receiver:
 
     def on_open(self, stream: Stream) -> None:
         stream.has_room = self._has_room
+        self.revocation_counts[stream] = Counter()
         stream.send_request(ConsumeRequest(hello=self._hello))
 
     def on_response(self, stream: Stream, payload: bytes) -> None:
@@ -141,8 +151,11 @@ class _Receiver:
                 message = f"subscription {self._hello.subscription} was deleted and created again, so notices are lost"
                 self.on_permanent_error(PermanentError(ErrorCode.ERROR_CODE_NOT_FOUND, message))
         for batch in response.batches:
-            self.count_queued_bytes(batch.ByteSize())
-            self.batches.put((stream, batch))
+            if batch.is_revocation:
+                self.revocation_counts[stream][batch.shard] += 1
+            else:
+                self.count_queued_bytes(batch.ByteSize())
+                self.batches.put((stream, batch, self.revocation_counts[stream][batch.shard]))
 
     def on_end(self, stream: Stream) -> None:
         pass

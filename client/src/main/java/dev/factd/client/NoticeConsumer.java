@@ -56,10 +56,17 @@ public final class NoticeConsumer implements AutoCloseable {
   /** One reset can end two streams: its own, and the next one through a change of the route. */
   private static final int MAX_FAILED_STREAM_COUNT = 2;
 
-  private record Delivery(@Nullable ConsumeStream stream, NoticeBatch batch) {}
+  private record Delivery(@Nullable ConsumeStream stream, NoticeBatch batch, int revocationCount) {
+    /** Another stream repeats the batches of one that has ended, or has lost their shard. */
+    boolean isCurrent() {
+      return stream != null
+          && stream.isOpen()
+          && stream.getRevocationCount(batch.getShard()) == revocationCount;
+    }
+  }
 
   /** Wakes the consumer's thread. */
-  private static final Delivery WAKEUP = new Delivery(null, NoticeBatch.getDefaultInstance());
+  private static final Delivery WAKEUP = new Delivery(null, NoticeBatch.getDefaultInstance(), 0);
 
   private final Cluster cluster;
   // The window of a shard is no bound: it starts again whenever the shard returns to a stream.
@@ -112,6 +119,7 @@ public final class NoticeConsumer implements AutoCloseable {
     hello =
         ConsumerHello.newBuilder()
             .setSubscription(subscription)
+            .setAcceptsRevocations(true)
             .setConsumerId(new SecureRandom().nextLong())
             .build();
     streams =
@@ -204,8 +212,7 @@ public final class NoticeConsumer implements AutoCloseable {
       while (!isStopping) {
         Delivery delivery = deliveries.take();
         releaseBytes(delivery);
-        // The next stream repeats the batches of one that has ended.
-        if (delivery.stream() != null && delivery.stream().isOpen() && !isStopping) {
+        if (delivery.isCurrent() && !isStopping) {
           deliverBatch(delivery.batch());
         }
       }
@@ -335,6 +342,8 @@ public final class NoticeConsumer implements AutoCloseable {
     // Both are by shard.
     private final Map<Integer, Long> receivedVersions = new HashMap<>();
     private final Map<Integer, Long> sentVersions = new HashMap<>();
+
+    private final Map<Integer, Integer> revocationCountsByShard = new ConcurrentHashMap<>();
     private boolean hasMadeProgress;
 
     ConsumeStream(NodeConnection node) {
@@ -366,6 +375,10 @@ public final class NoticeConsumer implements AutoCloseable {
       return queuedBytes.get() < maxQueuedBytes;
     }
 
+    int getRevocationCount(int shard) {
+      return revocationCountsByShard.getOrDefault(shard, 0);
+    }
+
     private void recordProgress() {
       hasMadeProgress = true;
       failedStreamCounts.remove(getNode().getId());
@@ -381,13 +394,17 @@ public final class NoticeConsumer implements AutoCloseable {
       response.getSubscriptionsList().forEach(NoticeConsumer.this::checkIdentity);
       for (NoticeBatch batch : response.getBatchesList()) {
         recordProgress();
+        if (batch.getIsRevocation()) {
+          revocationCountsByShard.merge(batch.getShard(), 1, Integer::sum);
+          continue;
+        }
         Long previousVersion = receivedVersions.put(batch.getShard(), batch.getLastVersion());
         if (previousVersion != null && previousVersion >= batch.getLastVersion()) {
           // The node leads the shard again, and has restarted from the durable cursor.
           sentVersions.remove(batch.getShard());
         }
         queuedBytes.addAndGet(batch.getSerializedSize());
-        deliveries.add(new Delivery(this, batch));
+        deliveries.add(new Delivery(this, batch, getRevocationCount(batch.getShard())));
       }
     }
 

@@ -3,6 +3,7 @@ package dev.factd.core.notice;
 import dev.factd.core.api.Session;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ConsumerHello;
+import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.SubscriptionIdentity;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +39,15 @@ public final class ConsumerSession {
           ConsumeResponse.newBuilder()
               .addSubscriptions(
                   SubscriptionIdentity.newBuilder().setShard(shard).setId(subscriptionId))
+              .build());
+    }
+  }
+
+  void revokeBatches(int shard) {
+    if (hello.getAcceptsRevocations()) {
+      sink.sendResponse(
+          ConsumeResponse.newBuilder()
+              .addBatches(NoticeBatch.newBuilder().setShard(shard).setIsRevocation(true))
               .build());
     }
   }

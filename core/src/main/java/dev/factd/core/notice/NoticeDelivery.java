@@ -12,7 +12,6 @@ import dev.factd.core.log.TermLoop;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.LeaderStatus;
-import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.SubscriptionStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -37,8 +36,12 @@ public final class NoticeDelivery {
   private static final long MAX_WINDOW_BYTES = 4 << 20;
   private static final long TOTAL_WINDOW_BYTES = 32 << 20;
   private static final long CACHE_BYTES = 2 << 20;
-  private static final int MAX_SENDS_PER_TICK = 64;
-  private static final int MAX_SENDS_PER_STEP = 8;
+
+  /** Skipping batches without a matching notice costs 1. */
+  private static final int SEND_COST = 64;
+
+  private static final int MAX_COST_PER_TICK = 64 * SEND_COST;
+  private static final int MAX_COST_PER_STEP = 8 * SEND_COST;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long CONSUMER_CHECK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long CURSOR_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -60,13 +63,14 @@ public final class NoticeDelivery {
   private final Set<NoticeFeed> pausedFeeds = new LinkedHashSet<>();
 
   // Decoded batches by the version that precedes them, so that subscriptions share one copy.
-  private final LoadingCache<Long, NoticeBatch> batches;
+  private final LoadingCache<Long, StoredBatch> batches;
   private long windowBytes = MAX_WINDOW_BYTES;
-  private int sendBudget = MAX_SENDS_PER_TICK;
+  private int sendBudget = MAX_COST_PER_TICK;
 
   // The names with an unsubscribe that has not applied yet.
   private final List<String> deletedNames = new ArrayList<>();
   private long loggedNanos;
+  private boolean hasDecodedBatch;
   private boolean isOutboxFull;
 
   /** {@code flushIntervalNanos} returns how long a message may wait to share a packet. */
@@ -92,8 +96,8 @@ public final class NoticeDelivery {
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(CACHE_BYTES)
-            .<Long, NoticeBatch>weigher(
-                (_, batch) -> budgets.weighCacheEntry(batch.getSerializedSize()))
+            .<Long, StoredBatch>weigher(
+                (_, stored) -> budgets.weighCacheEntry(stored.batch.getSerializedSize()))
             .build(CacheLoader.from(this::readBatchAfter));
     this.step = new CoalescedTask(loop, this::sendNotices);
     this.loggedNanos = loop.getNanoTime();
@@ -220,21 +224,25 @@ public final class NoticeDelivery {
 
   private void sendNotices() {
     long lastVersion = outbox.getLastVersion();
-    for (int count = 0; sendBudget > 0 && !readyFeeds.isEmpty(); ) {
-      if (count == MAX_SENDS_PER_STEP) {
+    for (int stepCost = 0; sendBudget > 0 && !readyFeeds.isEmpty(); ) {
+      if (stepCost >= MAX_COST_PER_STEP) {
         step.queueRun();
         return;
       }
       NoticeFeed feed = readyFeeds.removeFirst();
       if (feed.canSend(lastVersion, windowBytes)) {
-        count++;
-        sendBudget--;
-        feed.sendBatches(
-            feeds.size() == 1 ? this::readBatchAfter : batches::getUnchecked,
-            lastVersion,
-            NoticeBatcher.BATCH_BYTES,
-            Math.max(MIN_SEND_DELAY_NANOS, 2 * flushIntervalNanos.getAsLong()),
-            loop.getNanoTime());
+        boolean hasSent =
+            feed.sendBatches(
+                feeds.size() == 1 ? this::readBatchAfter : batches::getUnchecked,
+                lastVersion,
+                NoticeBatcher.BATCH_BYTES,
+                Math.max(MIN_SEND_DELAY_NANOS, 2 * flushIntervalNanos.getAsLong()),
+                loop.getNanoTime());
+        // A feed that lags may have decoded its batches.
+        int cost = hasSent || hasDecodedBatch ? SEND_COST : 1;
+        hasDecodedBatch = false;
+        stepCost += cost;
+        sendBudget -= cost;
       }
       if (feed.needsRoom()) {
         pausedFeeds.add(feed);
@@ -242,9 +250,11 @@ public final class NoticeDelivery {
     }
   }
 
-  private NoticeBatch readBatchAfter(long version) {
-    return Objects.requireNonNull(
-        outbox.readBatchAfter(version), () -> "the outbox lacks version " + (version + 1));
+  private StoredBatch readBatchAfter(long version) {
+    hasDecodedBatch = true;
+    return new StoredBatch(
+        Objects.requireNonNull(
+            outbox.readBatchAfter(version), () -> "the outbox lacks version " + (version + 1)));
   }
 
   /**
@@ -294,7 +304,7 @@ public final class NoticeDelivery {
     }
     readyFeeds.addAll(pausedFeeds);
     pausedFeeds.clear();
-    sendBudget = MAX_SENDS_PER_TICK;
+    sendBudget = MAX_COST_PER_TICK;
     sendNotices();
   }
 

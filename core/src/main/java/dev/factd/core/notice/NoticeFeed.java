@@ -89,6 +89,10 @@ final class NoticeFeed {
     }
     ConsumerSession next = candidates.isEmpty() ? null : candidates.get(shard % candidates.size());
     if (next != consumer) {
+      // A stalled consumer keeps its batches, because their acknowledgement ends its stall.
+      if (consumer != null && candidates.contains(consumer) && !unacknowledged.isEmpty()) {
+        consumer.revokeBatches(shard);
+      }
       consumer = next;
       assignedNanos = now;
       sentVersion = acknowledgedVersion;
@@ -128,9 +132,12 @@ final class NoticeFeed {
     return needsRoom && consumer != null && !consumer.sink.hasRoom();
   }
 
-  /** Reads about {@code maxBytes} of stored batches, and sends their matching notices together. */
-  void sendBatches(
-      LongFunction<NoticeBatch> batchAfter,
+  /**
+   * Reads about {@code maxBytes} of stored batches, and sends their matching notices together.
+   * Returns whether there were any.
+   */
+  boolean sendBatches(
+      LongFunction<StoredBatch> batchAfter,
       long lastVersion,
       int maxBytes,
       long maxDelayNanos,
@@ -138,9 +145,11 @@ final class NoticeFeed {
     NoticeBatch.Builder batch =
         NoticeBatch.newBuilder().setShard(shard).setLastVersion(sentVersion);
     for (int readBytes = 0; readBytes < maxBytes && batch.getLastVersion() < lastVersion; ) {
-      NoticeBatch stored = batchAfter.apply(batch.getLastVersion());
+      StoredBatch shared = batchAfter.apply(batch.getLastVersion());
+      NoticeBatch stored = shared.batch;
       readBytes += stored.getSerializedSize();
-      List<Notice> notices = selectNotices(stored);
+      List<Notice> notices =
+          shared.mayHavePrefix(subscription.prefix()) ? selectNotices(stored) : List.of();
       if (!notices.isEmpty() && !hasWaitingNotice) {
         hasWaitingNotice = true;
         progressNanos = now;
@@ -159,6 +168,7 @@ final class NoticeFeed {
       unacknowledgedBytes += response.getSerializedSize();
       consumer.sink.sendDeferrableResponse(response, maxDelayNanos);
     }
+    return batch.getNoticesCount() > 0;
   }
 
   private List<Notice> selectNotices(NoticeBatch stored) {

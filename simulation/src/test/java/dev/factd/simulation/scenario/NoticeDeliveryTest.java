@@ -102,6 +102,29 @@ class NoticeDeliveryTest {
     }
   }
 
+  /** The times are virtual. */
+  @Test
+  void subscriptionsOfOtherPrefixesDelayNoNotice() {
+    try (TestCluster context = new TestCluster(1)) {
+      subscribe(context, "first", false);
+      ManualConsumer first = new ManualConsumer(context, "first", 1);
+      for (int index = 0; index < 1000; index++) {
+        SubscribeRequest.Builder request = SubscribeRequest.newBuilder().setName("other" + index);
+        context.waitFor(context.getApi(0).subscribe(request.setPrefix(index + "/").build()));
+      }
+      SubscribeRequest.Builder request = SubscribeRequest.newBuilder().setName("last");
+      context.waitFor(context.getApi(0).subscribe(request.setPrefix("quo").build()));
+      ManualConsumer last = new ManualConsumer(context, "last", 2);
+      context.defineQuote();
+      context.startWorker();
+
+      context.waitUntil(() -> !first.notices.isEmpty());
+      context.runFor(30);
+
+      assertThat(last.notices).isEqualTo(first.notices);
+    }
+  }
+
   @Test
   void onlyARecreatedSubscriptionHasANewId() {
     try (TestCluster context = new TestCluster(1)) {
