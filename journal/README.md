@@ -102,3 +102,4 @@ Each file records one design decision: the problem, the options with their numbe
 ## The redesign after 0.5.0
 
 - [Finding stale facts after an election](election-scan.md)
+- [Many small workers and clients](fleet.md)
