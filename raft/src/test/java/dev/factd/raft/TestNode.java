@@ -1,6 +1,5 @@
 package dev.factd.raft;
 
-import dev.factd.raft.host.RaftHost;
 import dev.factd.transport.PeerTransport;
 import dev.factd.transport.TransportConfig;
 import io.netty.channel.EventLoopGroup;

@@ -23,6 +23,9 @@ public record RaftConfig(
     int batchBytes,
     long windowBytes,
     long cacheBytes) {
+  /** Carries 90 MB/s over a round trip of 100 ms, whatever the size of the batches. */
+  private static final long WINDOW_BYTES = 9 << 20;
+
   /** Returns the production values for the {@code batchBytes} of {@code BatchLimit}. */
   public static RaftConfig createDefault(
       int groupId,
@@ -39,7 +42,7 @@ public record RaftConfig(
         MILLISECONDS.toNanos(1_000),
         MILLISECONDS.toNanos(needsCurrentFollowers ? 0 : 20),
         batchBytes,
-        8L * batchBytes,
+        WINDOW_BYTES,
         16L * batchBytes);
   }
 }

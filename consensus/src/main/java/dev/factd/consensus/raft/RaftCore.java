@@ -81,6 +81,7 @@ public final class RaftCore {
     }
     state.flushOutput();
     log.evictEntries(unneededIndex, state.config.cacheBytes());
+    log.evictEntriesThrough(committedEntries.getTakenIndex(), state.catchUpBytes);
     return state.timers.getFlushDelayNanos();
   }
 
@@ -210,6 +211,14 @@ public final class RaftCore {
   /** Sets the longest round trip to a voter. Timeouts grow with it. */
   public void setRoundTripNanos(long roundTripNanos) {
     state.timers.setRoundTripNanos(roundTripNanos);
+  }
+
+  /**
+   * Limits the committed entries that a lagging member keeps in this leader's memory: those in
+   * flight to it, and those in the cache. Callers of {@link #propose} bound the uncommitted ones.
+   */
+  public void setCatchUpBytes(long catchUpBytes) {
+    state.catchUpBytes = catchUpBytes;
   }
 
   /** See {@link ConsensusGroup#changeMembers}. The previous step need only be committed. */

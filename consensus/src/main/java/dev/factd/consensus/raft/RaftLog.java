@@ -183,6 +183,14 @@ final class RaftLog {
     }
   }
 
+  /** Drops durable entries through {@code lastIndex} while the cache exceeds {@code maxBytes}. */
+  void evictEntriesThrough(long lastIndex, long maxBytes) {
+    while (cache.getFirstIndex() <= Math.min(lastIndex, durableIndex)
+        && cache.getByteCount() > maxBytes) {
+      cache.removeFirst();
+    }
+  }
+
   void recordSnapshot(SnapshotInfo saved) {
     if (snapshot == null || saved.position().index() >= snapshot.position().index()) {
       snapshot = saved;

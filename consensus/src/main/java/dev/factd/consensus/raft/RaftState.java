@@ -35,6 +35,9 @@ final class RaftState {
   /** The last committed index that every member had, according to the leader. */
   long replicatedIndex;
 
+  /** See {@link RaftCore#setCatchUpBytes}. */
+  long catchUpBytes = Long.MAX_VALUE;
+
   private final ArrayDeque<QueuedMessage> queuedMessages = new ArrayDeque<>();
   private long term;
   private int votedFor;

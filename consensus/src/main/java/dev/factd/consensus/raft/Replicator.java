@@ -188,7 +188,8 @@ final class Replicator {
     return !isProbing
         && nextIndex > log.getBaseIndex()
         && nextIndex <= log.getLastIndex()
-        && window.getByteCount() < state.config.windowBytes();
+        && window.getByteCount() < state.config.windowBytes()
+        && !window.hasBytesThrough(log.getCommitIndex(), state.catchUpBytes);
   }
 
   private boolean isBatchDue() {

@@ -14,6 +14,18 @@ final class SendWindow {
     return byteCount;
   }
 
+  /** Returns whether the requests that end at or before {@code index} have {@code maxBytes}. */
+  boolean hasBytesThrough(long index, long maxBytes) {
+    if (byteCount < maxBytes) {
+      return false;
+    }
+    return requests.stream()
+            .takeWhile(request -> request.lastIndex <= index)
+            .mapToLong(Request::byteCount)
+            .sum()
+        >= maxBytes;
+  }
+
   /** Returns when the oldest request was sent, or {@link Timers#NEVER}. */
   long getOldestSentNanos() {
     return requests.isEmpty() ? Timers.NEVER : requests.getFirst().sentNanos;

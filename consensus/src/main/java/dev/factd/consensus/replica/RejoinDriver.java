@@ -77,7 +77,10 @@ final class RejoinDriver implements RejoinRule, Rejoin.Host {
   }
 
   void publishDescription() {
-    description = rejoin.describeWait();
+    boolean lacksLog = options.hasDamagedCopy() && core.getLastPosition().equals(LogPosition.EMPTY);
+    description =
+        rejoin.describeWait()
+            + (lacksLog ? "; its files are in damaged/, so it needs an intact replica" : "");
   }
 
   boolean isCaughtUpAt(LogPosition appliedPosition) {

@@ -81,7 +81,9 @@ public final class Replica implements ConsensusGroup {
             options.knownMembers(),
             RecoveryOverride.NONE,
             false,
-            options.minSnapshotLogBytes()),
+            options.minSnapshotLogBytes(),
+            options.growthSampleNanos(),
+            false),
         new StoredState(epoch, options.config().nodeId(), snapshot, List.of(), epoch, List.of()),
         true);
   }
@@ -177,6 +179,7 @@ public final class Replica implements ConsensusGroup {
 
   @Override
   public void changeMembers(Members target) {
+    target.checkIsValid();
     submitInput(current -> current.changeMembers(target));
   }
 

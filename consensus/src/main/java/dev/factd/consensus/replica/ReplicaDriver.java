@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * the loop's iteration then writes, sends and applies the effects of all. Runs on that loop.
  */
 final class ReplicaDriver implements RaftOutput {
-  private static final long ROUND_TRIP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LIMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final RaftCore core;
   final RejoinDriver rejoin;
@@ -39,7 +39,7 @@ final class ReplicaDriver implements RaftOutput {
   private boolean isFlushQueued;
   private boolean hasTimer;
   private long timerNanos;
-  private long roundTripUpdateNanos;
+  private long limitUpdateNanos;
   private long durableTerm;
   private long electedTerm;
   private long entryLossCount;
@@ -58,7 +58,7 @@ final class ReplicaDriver implements RaftOutput {
     storedSnapshot = state.snapshot();
     term = state.term();
     durableTerm = state.term();
-    roundTripUpdateNanos = host.loop().getNanoTime();
+    limitUpdateNanos = host.loop().getNanoTime();
     rejoin = new RejoinDriver(options, host, this::handleInput);
     core =
         new RaftCore(
@@ -148,7 +148,7 @@ final class ReplicaDriver implements RaftOutput {
     }
     long nowNanos = host.loop().getNanoTime();
     core.advanceTime(nowNanos);
-    updateRoundTrip(nowNanos);
+    updateLimits(nowNanos);
     // Other threads must count a configuration before this replica acknowledges it.
     members.publishChanges();
     long delayNanos = core.flush();
@@ -156,7 +156,7 @@ final class ReplicaDriver implements RaftOutput {
     reportLeadership();
     rejoin.flushReplies(durableTerm == term);
     boolean hasMoreEntries = applier.applyCommittedEntries(rejoin);
-    snapshotter.saveAndCompactIfDue();
+    snapshotter.saveAndCompactIfDue(nowNanos);
     startEpochIfDue();
     isFlushQueued = false;
     if (hasMoreEntries) {
@@ -165,11 +165,12 @@ final class ReplicaDriver implements RaftOutput {
     scheduleTimer(nowNanos, delayNanos);
   }
 
-  private void updateRoundTrip(long nowNanos) {
-    if (nowNanos - roundTripUpdateNanos >= 0) {
-      roundTripUpdateNanos = nowNanos + ROUND_TRIP_INTERVAL_NANOS;
+  private void updateLimits(long nowNanos) {
+    if (nowNanos - limitUpdateNanos >= 0) {
+      limitUpdateNanos = nowNanos + LIMIT_INTERVAL_NANOS;
       core.setRoundTripNanos(
           host.network().getRoundTripNanos(core.getMembership().listAllVoters()));
+      core.setCatchUpBytes(host.network().getCatchUpBytes());
     }
   }
 

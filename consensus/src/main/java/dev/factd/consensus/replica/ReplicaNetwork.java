@@ -1,5 +1,6 @@
 package dev.factd.consensus.replica;
 
+import dev.factd.consensus.raft.RaftCore;
 import dev.factd.consensus.raft.RaftMessage;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
@@ -19,6 +20,11 @@ public interface ReplicaNetwork {
 
   /** Returns the longest round trip to another of {@code nodeIds}, or 0 if none is known. */
   long getRoundTripNanos(Set<Integer> nodeIds);
+
+  /** See {@link RaftCore#setCatchUpBytes}. The replicas of a node share its memory. */
+  default long getCatchUpBytes() {
+    return Long.MAX_VALUE;
+  }
 
   /** See {@link Rejoin.Host#isIncarnationStoredBy}. */
   boolean isIncarnationStoredBy(int nodeId);

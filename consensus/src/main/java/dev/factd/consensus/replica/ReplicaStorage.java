@@ -62,6 +62,11 @@ public interface ReplicaStorage {
    */
   void loadSnapshot(StateMachine stateMachine, Executor releaser, Consumer<Runnable> callback);
 
+  /** Returns whether any replica of this node is writing a snapshot. */
+  default boolean isAnyReplicaSaving() {
+    return false;
+  }
+
   /** Returns the uncompressed size of the current snapshot, or 0. */
   long getStateBytes();
 

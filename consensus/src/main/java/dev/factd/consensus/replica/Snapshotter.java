@@ -15,17 +15,32 @@ final class Snapshotter {
   /** Each threshold is raised by a random fraction up to this, so that replicas differ. */
   private static final double MAX_JITTER = 0.5;
 
+  /** The size of the log, relative to the state, above which an early snapshot is taken. */
+  private static final double EARLY_LOG_FRACTION = 0.25;
+
+  /**
+   * An early snapshot needs a sample interval that added less than this fraction of the log: either
+   * a burst of writes has ended, or the last snapshot is 16 intervals old.
+   */
+  private static final double MAX_EARLY_GROWTH_FRACTION = 1.0 / 16;
+
   private final RaftCore core;
   private final ReplicaStorage storage;
   private final StateMachine stateMachine;
   private final Applier applier;
   private final Executor inputs;
   private final long minLogBytes;
+  private final long growthSampleNanos;
   private final SplittableRandom random;
 
   private long snapshotIndex;
   private long compactedIndex;
-  private long dueAppliedBytes;
+  private long startAppliedBytes;
+  private long dueLogBytes;
+  private long earlyLogBytes;
+  private long sampledLogBytes;
+  private @Nullable Long lastSampleNanos;
+  private boolean isEarlySnapshotDue;
   private boolean isBusy;
   private boolean isRequested;
   private @Nullable Runnable queuedDownload;
@@ -44,6 +59,7 @@ final class Snapshotter {
     this.applier = applier;
     this.inputs = inputs;
     minLogBytes = options.minSnapshotLogBytes();
+    growthSampleNanos = options.growthSampleNanos();
     random = new SplittableRandom(options.config().randomSeed());
     startInterval();
   }
@@ -61,16 +77,36 @@ final class Snapshotter {
     return true;
   }
 
-  void saveAndCompactIfDue() {
+  void saveAndCompactIfDue(long nowNanos) {
     if (compactedIndex < snapshotIndex && core.getReplicatedIndex() >= snapshotIndex) {
       compactLog();
     }
     LogPosition position = applier.getPosition();
-    boolean isDue = isRequested || applier.getAppliedBytes() > dueAppliedBytes;
+    long logBytes = applier.getAppliedBytes() - startAppliedBytes;
+    sampleGrowthIfDue(logBytes, nowNanos);
+    boolean isDue =
+        isRequested
+            || logBytes > dueLogBytes
+            || (isEarlySnapshotDue && !storage.isAnyReplicaSaving());
     if (isDue && !isBusy && position.index() > snapshotIndex && !RecoveryEpoch.isDue(position)) {
       isBusy = true;
       Membership membership = core.getMembership(position.index());
       applier.queueCall(() -> saveSnapshot(position, membership));
+    }
+  }
+
+  /**
+   * An early snapshot trades CPU time for disk space and replay time while the log grows slowly.
+   */
+  private void sampleGrowthIfDue(long logBytes, long nowNanos) {
+    if (lastSampleNanos == null) {
+      lastSampleNanos = nowNanos;
+    } else if (nowNanos - lastSampleNanos >= growthSampleNanos) {
+      isEarlySnapshotDue =
+          logBytes > earlyLogBytes
+              && logBytes - sampledLogBytes < logBytes * MAX_EARLY_GROWTH_FRACTION;
+      sampledLogBytes = logBytes;
+      lastSampleNanos = nowNanos;
     }
   }
 
@@ -145,8 +181,13 @@ final class Snapshotter {
 
   /** A log as large as the state bounds both the write amplification and the replay. */
   private void startInterval() {
-    double intervalBytes = (double) Math.max(minLogBytes, storage.getStateBytes());
-    dueAppliedBytes =
-        applier.getAppliedBytes() + (long) (intervalBytes * (1 + random.nextDouble(MAX_JITTER)));
+    double jitterFactor = 1 + random.nextDouble(MAX_JITTER);
+    double stateBytes = (double) storage.getStateBytes();
+    dueLogBytes = (long) (Math.max((double) minLogBytes, stateBytes) * jitterFactor);
+    earlyLogBytes =
+        (long) (Math.max((double) minLogBytes, stateBytes * EARLY_LOG_FRACTION) * jitterFactor);
+    startAppliedBytes = applier.getAppliedBytes();
+    sampledLogBytes = 0;
+    isEarlySnapshotDue = false;
   }
 }

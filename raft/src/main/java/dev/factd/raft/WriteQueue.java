@@ -1,4 +1,4 @@
-package dev.factd.raft.host;
+package dev.factd.raft;
 
 import com.google.common.collect.Lists;
 import dev.factd.consensus.raft.Entry;

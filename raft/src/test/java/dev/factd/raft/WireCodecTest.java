@@ -1,4 +1,4 @@
-package dev.factd.raft.host;
+package dev.factd.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

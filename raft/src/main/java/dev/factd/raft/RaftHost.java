@@ -1,4 +1,4 @@
-package dev.factd.raft.host;
+package dev.factd.raft;
 
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
@@ -8,9 +8,6 @@ import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.consensus.rejoin.ReplicaState;
 import dev.factd.consensus.replica.ReplicaLoop;
-import dev.factd.raft.GroupDefinition;
-import dev.factd.raft.LocalReplicas;
-import dev.factd.raft.RaftSettings;
 import dev.factd.transport.PeerTransport;
 import java.net.ProtocolException;
 import java.nio.file.Path;
@@ -56,7 +53,8 @@ public final class RaftHost extends LocalReplicas<HostedGroup> {
     super(dataDirectory, settings.override(), fatalErrorHandler);
     this.loopAdapter = loopAdapter;
     context =
-        new HostContext(dataDirectory, transport, settings, this::isIgnored, fatalErrorHandler);
+        new HostContext(
+            dataDirectory, transport, settings, this::isIgnored, groups::size, fatalErrorHandler);
     peers =
         new PeerMonitor(
             context, input -> groups.values().forEach(group -> group.submitInput(input)));
@@ -91,7 +89,7 @@ public final class RaftHost extends LocalReplicas<HostedGroup> {
     context.threads.close();
   }
 
-  private void dispatchMessage(int senderId, byte[] payload) {
+  void dispatchMessage(int senderId, byte[] payload) {
     if (isIgnored(senderId)) {
       return;
     }

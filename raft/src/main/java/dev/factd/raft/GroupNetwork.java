@@ -1,4 +1,4 @@
-package dev.factd.raft.host;
+package dev.factd.raft;
 
 import dev.factd.consensus.raft.RaftMessage;
 import dev.factd.consensus.rejoin.PositionQuery;
@@ -8,18 +8,17 @@ import dev.factd.transport.Lane;
 import dev.factd.transport.PeerTransport;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 
 /** Sends the messages of one replica through the node's transport. Thread-safe. */
 final class GroupNetwork implements ReplicaNetwork {
   private final int groupId;
   private final PeerTransport transport;
-  private final IntPredicate isNodeIgnored;
+  private final HostContext context;
 
   GroupNetwork(int groupId, HostContext context) {
     this.groupId = groupId;
     transport = context.transport;
-    isNodeIgnored = context.isNodeIgnored;
+    this.context = context;
   }
 
   /** The messages of a commit arrive on the group's loop. No other message waits behind entries. */
@@ -29,7 +28,7 @@ final class GroupNetwork implements ReplicaNetwork {
         || message instanceof RaftMessage.AppendReply
         || message instanceof RaftMessage.CommitNotice)) {
       sendControlMessage(nodeId, message);
-    } else if (!isNodeIgnored.test(nodeId)) {
+    } else if (!context.isNodeIgnored.test(nodeId)) {
       transport.sendToGroup(
           nodeId, groupId, HostContext.CHANNEL, WireCodec.encodeMessage(groupId, message));
     }
@@ -56,6 +55,11 @@ final class GroupNetwork implements ReplicaNetwork {
   }
 
   @Override
+  public long getCatchUpBytes() {
+    return context.getCatchUpBytes();
+  }
+
+  @Override
   public boolean isIncarnationStoredBy(int nodeId) {
     return transport.getIncarnations().isStoredBy(nodeId);
   }
@@ -71,7 +75,7 @@ final class GroupNetwork implements ReplicaNetwork {
   }
 
   private void sendControlMessage(int nodeId, Object message) {
-    if (!isNodeIgnored.test(nodeId)) {
+    if (!context.isNodeIgnored.test(nodeId)) {
       transport.send(
           nodeId, Lane.CONTROL, HostContext.CHANNEL, WireCodec.encodeMessage(groupId, message));
     }

@@ -1,4 +1,4 @@
-package dev.factd.raft.host;
+package dev.factd.raft;
 
 import dev.factd.consensus.BatchLimit;
 import dev.factd.consensus.CommittedMembers;
@@ -13,8 +13,6 @@ import dev.factd.consensus.replica.ReplicaHost;
 import dev.factd.consensus.replica.ReplicaListener;
 import dev.factd.consensus.replica.ReplicaLoop;
 import dev.factd.consensus.replica.ReplicaOptions;
-import dev.factd.raft.GroupDefinition;
-import dev.factd.raft.LocalReplicas;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -126,7 +124,9 @@ final class HostedGroup implements LocalReplicas.Group, ReplicaListener {
         hasDamagedCopy ? known.requireLog() : known,
         override,
         definition.isNewGroup(),
-        context.settings.minimumSnapshotLogBytes());
+        context.settings.minimumSnapshotLogBytes(),
+        TimeUnit.MILLISECONDS.toNanos(context.settings.compactionIntervalMillis()),
+        hasDamagedCopy);
   }
 
   private void fail(Throwable error) {

@@ -1,4 +1,4 @@
-package dev.factd.raft.host;
+package dev.factd.raft;
 
 import dev.factd.consensus.raft.RaftMessage;
 import dev.factd.consensus.rejoin.PositionQuery;

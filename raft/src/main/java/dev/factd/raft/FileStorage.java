@@ -1,4 +1,4 @@
-package dev.factd.raft.host;
+package dev.factd.raft;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,7 +16,6 @@ import dev.factd.raft.storage.SupersededFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -163,6 +162,7 @@ final class FileStorage implements ReplicaStorage {
       Membership membership,
       StateMachine.Snapshot state,
       Consumer<SnapshotInfo> callback) {
+    context.savingReplicaCount.incrementAndGet();
     waitingCapture.set(state);
     submitAfterWrites(
         context.threads.background,
@@ -171,6 +171,8 @@ final class FileStorage implements ReplicaStorage {
             SnapshotInfo snapshot =
                 getFiles().snapshots.saveSnapshot(position, membership, capture);
             return () -> callback.accept(snapshot);
+          } finally {
+            context.savingReplicaCount.decrementAndGet();
           }
         });
   }
@@ -197,6 +199,11 @@ final class FileStorage implements ReplicaStorage {
   }
 
   @Override
+  public boolean isAnyReplicaSaving() {
+    return context.savingReplicaCount.get() > 0;
+  }
+
+  @Override
   public long getStateBytes() {
     SnapshotFile file = getFiles().storage.snapshots().getCurrent();
     return file == null ? 0 : file.rawBytes();
@@ -213,7 +220,11 @@ final class FileStorage implements ReplicaStorage {
   private void releaseFiles(boolean shouldDeleteFiles) {
     try {
       tasks.waitForRunningTasks();
-      Optional.ofNullable(waitingCapture.getAndSet(null)).ifPresent(StateMachine.Snapshot::close);
+      StateMachine.Snapshot capture = waitingCapture.getAndSet(null);
+      if (capture != null) {
+        context.savingReplicaCount.decrementAndGet();
+        capture.close();
+      }
       OpenFiles open = files;
       if (open != null) {
         open.writes.close().join();

@@ -1,4 +1,4 @@
-package dev.factd.raft.host;
+package dev.factd.raft;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
