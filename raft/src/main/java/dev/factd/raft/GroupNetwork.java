@@ -11,6 +11,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Sends the messages of one replica through the node's transport. Thread-safe. */
 final class GroupNetwork implements ReplicaNetwork {
+  /** Bounds the queries of a restarted node. See journal/bugs/many-shards-never-ready.md. */
+  private static final int REPLICAS_PER_QUERY_INTERVAL = 64;
+
   private final int groupId;
   private final PeerTransport transport;
   private final HostContext context;
@@ -52,6 +55,15 @@ final class GroupNetwork implements ReplicaNetwork {
             .mapToInt(transport::getRoundTripMillis)
             .max()
             .orElse(0));
+  }
+
+  /** Every request depends on the root group, so that keeps the shortest interval. */
+  @Override
+  public int getQueryIntervalFactor() {
+    return groupId == 0
+        ? 1
+        : Math.max(
+            1, Math.ceilDiv(context.replicaCount.getAsInt() - 1, REPLICAS_PER_QUERY_INTERVAL));
   }
 
   @Override

@@ -25,7 +25,7 @@ final class HostContext {
   final RateLimiter downloadLimiter;
   final IntPredicate isNodeIgnored;
   final AtomicInteger savingReplicaCount = new AtomicInteger();
-  private final IntSupplier replicaCount;
+  final IntSupplier replicaCount;
 
   /** Until when the node reports that a leader's entries were lost. */
   volatile long entryLossExpiryNanos = System.nanoTime();

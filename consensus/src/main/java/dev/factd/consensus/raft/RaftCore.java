@@ -136,7 +136,8 @@ public final class RaftCore {
 
   /** {@code entries} is empty if the first one has been deleted since the request. */
   public void onEntriesRead(int readerId, List<Entry> entries) {
-    boolean isCurrent = !entries.isEmpty() && log.containsPosition(entries.getLast().getPosition());
+    // A truncation between two reads can mix the entries of two logs.
+    boolean isCurrent = entries.stream().map(Entry::getPosition).allMatch(log::containsPosition);
     List<Entry> currentEntries = isCurrent ? entries : List.of();
     Replicator replicator = findReplicator(readerId);
     if (readerId == CommittedEntries.READER_ID) {

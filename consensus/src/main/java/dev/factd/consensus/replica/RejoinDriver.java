@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
  * Connects {@link Rejoin} to a Raft core and its host. It has no timer while nothing is awaited.
  */
 final class RejoinDriver implements RejoinRule, Rejoin.Host {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MIN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int WARNING_INTERVAL_TICKS = 100;
 
   private final ReplicaOptions options;
@@ -112,10 +112,14 @@ final class RejoinDriver implements RejoinRule, Rejoin.Host {
     }
   }
 
+  private long getTickNanos() {
+    return MIN_TICK_NANOS * host.network().getQueryIntervalFactor();
+  }
+
   private void scheduleTick() {
     if (!isTickScheduled) {
       isTickScheduled = true;
-      host.loop().schedule(TICK_NANOS, () -> inputs.execute(this::runTick));
+      host.loop().schedule(getTickNanos(), () -> inputs.execute(this::runTick));
     }
   }
 
@@ -204,6 +208,6 @@ final class RejoinDriver implements RejoinRule, Rejoin.Host {
 
   @Override
   public int getRoundTripTicks(Set<Integer> nodeIds) {
-    return (int) (host.network().getRoundTripNanos(nodeIds) / TICK_NANOS);
+    return (int) (host.network().getRoundTripNanos(nodeIds) / getTickNanos());
   }
 }

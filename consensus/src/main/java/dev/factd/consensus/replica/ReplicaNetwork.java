@@ -21,6 +21,11 @@ public interface ReplicaNetwork {
   /** Returns the longest round trip to another of {@code nodeIds}, or 0 if none is known. */
   long getRoundTripNanos(Set<Integer> nodeIds);
 
+  /** Returns the factor by which a restarted replica prolongs the interval of its queries. */
+  default int getQueryIntervalFactor() {
+    return 1;
+  }
+
   /** See {@link RaftCore#setCatchUpBytes}. The replicas of a node share its memory. */
   default long getCatchUpBytes() {
     return Long.MAX_VALUE;

@@ -14,6 +14,27 @@ class ReplicationTest {
   private TestGroup group = TestGroup.startGroup(3, 3);
 
   @Test
+  void readThatMixesTwoLogsIsDiscarded() {
+    TestGroup group = TestGroup.startGroup(3, 3);
+    group.proposeEntries(0, 1, 10);
+    RaftCore core = group.getCore(1);
+    List<Entry> entries =
+        List.of(new Entry(0, 3, new byte[0], null), new Entry(1, 4, new byte[0], null));
+    RaftMessage.AppendRequest request =
+        new RaftMessage.AppendRequest(
+            1,
+            100,
+            core.getLastPosition(),
+            List.of(new Entry(1, 3, new byte[0], null), entries.getLast()),
+            2);
+    core.receiveMessage(0, request);
+
+    core.onEntriesRead(CommittedEntries.READER_ID, entries);
+
+    assertThat(core.takeCommittedEntries(Integer.MAX_VALUE)).isEmpty();
+  }
+
+  @Test
   void leaderSendsBeforeItsSyncAndCountsItselfAfterIt() {
     group.isolateNodes(2);
     group.getReplica(0).isDiskPaused = true;
