@@ -6,6 +6,7 @@ import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import dev.factd.simulation.client.Worker;
 import dev.factd.simulation.client.Workload;
 import dev.factd.simulation.cluster.SimulatedCluster;
+import dev.factd.simulation.consensus.SimulatedDrive;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
@@ -15,13 +16,18 @@ import java.util.function.BooleanSupplier;
 
 /** Injects one fault at a time, of the kinds under which repairs must go on. */
 final class TolerableFaults {
-  /** The kinds have the names of the workload events that they model. */
+  /** All kinds but the last have the names of the workload events that they model. */
   enum Kind {
     CUT_LINK,
     ISOLATE_WORKERS,
     SLOW_NODE,
     BREAK_WORKERS,
-    KILL_NODE
+    KILL_NODE,
+    HANG_DISK;
+
+    boolean stopsReplicas() {
+      return this == KILL_NODE || this == HANG_DISK;
+    }
   }
 
   private static final long CPU_PERIOD_NANOS = 50 * MILLISECOND;
@@ -43,10 +49,10 @@ final class TolerableFaults {
     return faultCount;
   }
 
-  /** Replaces the fault at random intervals. {@link FaultInjector} kills nodes in this phase. */
+  /** Replaces the fault at random intervals. Only {@link FaultInjector} stops replicas then. */
   void injectWhile(BooleanSupplier isActive) {
     List<Kind> kinds = new ArrayList<>(List.of(Kind.values()));
-    kinds.removeIf(kind -> kind == Kind.KILL_NODE || scheduler.drawBoolean(0.7));
+    kinds.removeIf(kind -> kind.stopsReplicas() || scheduler.drawBoolean(0.7));
     scheduler.repeatWhile(
         () -> isActive.getAsBoolean() && !kinds.isEmpty(),
         SECOND,
@@ -59,7 +65,7 @@ final class TolerableFaults {
     List<Integer> nodeIds = new ArrayList<>(cluster.getMemberIds());
     // Without a third node, a cut link is a partition, and a kill leaves no majority.
     if ((kind == Kind.CUT_LINK && nodeIds.size() < 3)
-        || (kind == Kind.KILL_NODE && cluster.getSettings().replicaCount() < 3)) {
+        || (kind.stopsReplicas() && cluster.getSettings().replicaCount() < 3)) {
       return;
     }
     faultCount++;
@@ -74,6 +80,7 @@ final class TolerableFaults {
       case SLOW_NODE -> slowNode(nodeIds.getFirst());
       case BREAK_WORKERS -> breakWorkers();
       case KILL_NODE -> killNode(nodeIds.getFirst());
+      case HANG_DISK -> hangDisk(cluster.getNode(nodeIds.getFirst()).getDrive());
     }
   }
 
@@ -126,6 +133,11 @@ final class TolerableFaults {
       worker.setBroken(true);
       healActions.add(() -> worker.setBroken(false));
     }
+  }
+
+  private void hangDisk(SimulatedDrive drive) {
+    drive.startHang();
+    healActions.add(drive::endHang);
   }
 
   private void killNode(int nodeId) {

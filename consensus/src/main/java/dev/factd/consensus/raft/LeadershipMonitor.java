@@ -89,7 +89,7 @@ final class LeadershipMonitor {
 
   private void checkQuorum(Leader leader) {
     election.timer.onLeaderContact(false);
-    if (!leader.hasMajority(true, Replicator::isResponsive)) {
+    if (!leader.hasMajority(true, member -> !member.hasExceededStepDownTimeout())) {
       state.becomeFollower();
     } else if (!leader.hasMajority(
             true, member -> member.isResponsive() && !member.isLosingEntries())

@@ -8,6 +8,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param preferredLeader the node that campaigns first
  * @param electionTimeoutNanos the silence after which a busy group replaces its leader. All other
  *     intervals of elections and heartbeats derive from it.
+ * @param stepDownTimeoutNanos the time without a majority after which a leader steps down, if it
+ *     exceeds the election timeout. No promise depends on it, which tests check with long values.
  * @param commitNoticeDelayNanos how long a busy leader waits for entries that can carry a commit
  * @param batchBytes the size at which a request or a read ends
  * @param windowBytes the unacknowledged bytes at which a follower gets no further request
@@ -19,6 +21,7 @@ public record RaftConfig(
     int preferredLeader,
     long randomSeed,
     long electionTimeoutNanos,
+    long stepDownTimeoutNanos,
     long commitNoticeDelayNanos,
     int batchBytes,
     long windowBytes,
@@ -39,6 +42,7 @@ public record RaftConfig(
         nodeId,
         preferredLeader,
         randomSeed,
+        MILLISECONDS.toNanos(1_000),
         MILLISECONDS.toNanos(1_000),
         MILLISECONDS.toNanos(needsCurrentFollowers ? 0 : 20),
         batchBytes,

@@ -76,6 +76,11 @@ final class Replicator {
     return timers.getNanos() - unansweredSinceNanos < timers.getTimeoutNanos();
   }
 
+  boolean hasExceededStepDownTimeout() {
+    return !isResponsive()
+        && timers.getNanos() - unansweredSinceNanos >= state.config.stepDownTimeoutNanos();
+  }
+
   /** Returns whether the member stores entries promptly, and lacks at most the newest ones. */
   boolean isCaughtUp() {
     return isResponsive()

@@ -36,6 +36,7 @@ final class TestReplica implements RaftOutput, RejoinRule {
             0,
             group.random.nextLong(),
             MILLISECONDS.toNanos(TestGroup.TIMEOUT_MILLIS),
+            MILLISECONDS.toNanos(TestGroup.TIMEOUT_MILLIS),
             0,
             TestGroup.WINDOW_BYTES / 4,
             TestGroup.WINDOW_BYTES,

@@ -7,59 +7,26 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.factd.bench.report.Figures;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.Sync;
-import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.TimingModel;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 
 /** Fixed costs for tasks, messages and syncs. Every event loop has a core of its own. */
 final class MachineModel implements TimingModel {
-  /** Syncs one group's log. The entries that arrive during a sync share the next one. */
-  private final class LogDevice {
-    private final List<Runnable> unsyncedAppends = new ArrayList<>();
-
-    void submitAppend(Runnable append) {
-      unsyncedAppends.add(append);
-      if (unsyncedAppends.size() == 1) {
-        startSync();
-      }
-    }
-
-    private void startSync() {
-      int count = unsyncedAppends.size();
-      scheduler.schedule(
-          options.syncMicros * MICROSECOND,
-          () -> {
-            List<Runnable> synced = unsyncedAppends.subList(0, count);
-            synced.forEach(Runnable::run);
-            synced.clear();
-            if (!unsyncedAppends.isEmpty()) {
-              startSync();
-            }
-          });
-    }
-  }
-
   @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
   private record MessageType(String name, Counters.Counter counter, long[] countsBySender) {}
 
-  private final Scheduler scheduler;
   private final ModelOptions options;
   private final Counters counters;
-  private final Map<Integer, LogDevice> devices = new HashMap<>();
   private final Map<PeerMessage.MessageCase, MessageType> messageTypes =
       new EnumMap<>(PeerMessage.MessageCase.class);
   private final long[] lastBarrierRounds;
   private long taskNanos;
 
-  MachineModel(Scheduler scheduler, ModelOptions options, Counters counters, int nodeCount) {
-    this.scheduler = scheduler;
+  MachineModel(ModelOptions options, Counters counters, int nodeCount) {
     this.options = options;
     this.counters = counters;
     lastBarrierRounds = new long[nodeCount];
@@ -103,16 +70,15 @@ final class MachineModel implements TimingModel {
   }
 
   @Override
-  public void syncEntry(int groupId, int byteCount, Runnable append) {
+  public void recordEntry(int byteCount) {
     chargeMessage(byteCount);
     counters.logEntries.add(1);
     counters.logBytes.add(byteCount);
-    devices.computeIfAbsent(groupId, _ -> new LogDevice()).submitAppend(append);
   }
 
   @Override
-  public boolean shouldAnnounceCommit() {
-    return true;
+  public long drawDiskDelayNanos() {
+    return options.syncMicros * MICROSECOND;
   }
 
   /** Extends the running task by the cost of sending {@code byteCount} bytes. */

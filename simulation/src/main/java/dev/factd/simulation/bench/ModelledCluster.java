@@ -50,7 +50,7 @@ final class ModelledCluster {
     int nodeCount = Objects.requireNonNullElse(options.nodeCount, workload.cluster().nodeCount());
     scheduler = new Scheduler(workload.seed(), Scheduler.TraceLevel.NONE);
     counters = new Counters(scheduler);
-    machine = new MachineModel(scheduler, options, counters, nodeCount);
+    machine = new MachineModel(options, counters, nodeCount);
     scheduler.setTiming(machine);
     ClusterSettings settings =
         new ClusterSettings(

@@ -7,6 +7,7 @@ import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
+import dev.factd.simulation.consensus.SimulatedDrive;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.SimulatedProcess;
@@ -60,6 +61,8 @@ public final class FaultInjector {
                         .drawElement(drawTargetProcess().getLoops())
                         .pause(drawDurationNanos()),
                 this::advanceClock,
+                this::slowDisk,
+                this::hangDisk,
                 () -> applyToReplica(Replica::startElection),
                 () -> applyToReplica(replica -> replica.delayApply(drawDurationNanos()))));
     faults.removeIf(fault -> scheduler.drawBoolean(0.5));
@@ -82,7 +85,7 @@ public final class FaultInjector {
     }
   }
 
-  /** Heals the network and starts all nodes. Pauses end by themselves. */
+  /** Heals the network and starts all nodes. Pauses and hung disks end by themselves. */
   public void stop() {
     scheduler.trace(() -> "faults stop");
     isActive = false;
@@ -92,6 +95,7 @@ public final class FaultInjector {
     for (int nodeId = 0; nodeId < cluster.getNodes().size(); nodeId++) {
       cluster.getDuplicates().removeOriginal(nodeId);
       startNode(nodeId);
+      cluster.getNode(nodeId).getDrive().setMeanExtraDelay(0);
     }
   }
 
@@ -133,6 +137,23 @@ public final class FaultInjector {
 
   private void advanceClock() {
     drawTargetProcess().advanceClock(drawDurationNanos() * 10);
+  }
+
+  private void slowDisk() {
+    int nodeId = drawTargetId();
+    long delayNanos = scheduler.drawLogUniform(MILLISECOND, 300 * MILLISECOND);
+    scheduler.trace(() -> "node " + nodeId + " has a disk delay of " + delayNanos + " ns");
+    cluster.getNode(nodeId).getDrive().setMeanExtraDelay(delayNanos);
+  }
+
+  /** The longest hangs outlast the disk timeout of the Raft core. */
+  private void hangDisk() {
+    int nodeId = drawTargetId();
+    long durationNanos = 4 * drawDurationNanos();
+    scheduler.trace(() -> "node " + nodeId + " has a hung disk for " + durationNanos + " ns");
+    SimulatedDrive drive = cluster.getNode(nodeId).getDrive();
+    drive.startHang();
+    scheduler.schedule(durationNanos, drive::endHang);
   }
 
   private void changeNetworkQuality() {

@@ -15,6 +15,7 @@ import dev.factd.core.wire.PeerMessage;
 import dev.factd.protocol.Limits;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
+import dev.factd.simulation.consensus.SimulatedDrive;
 import dev.factd.simulation.oracle.NodeProbe;
 import dev.factd.simulation.oracle.RecordingNode;
 import dev.factd.simulation.oracle.RootLogRecorder;
@@ -36,6 +37,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private final SimulatedCluster cluster;
   private final int nodeId;
   private final SimulatedProcess process;
+  private final SimulatedDrive drive;
   private final SimulatedProcess.Loop nodeLoop;
   private final SimulatedProcess.Loop connectionLoop;
   private final List<SimulatedProcess.Loop> shardLoops;
@@ -70,9 +72,10 @@ public final class SimulatedNode implements Environment, NodeProbe {
         IntStream.range(0, settings.shardLoopCount())
             .mapToObj(index -> process.createLoop("shard loop " + index))
             .toList();
+    drive = new SimulatedDrive(cluster.getScheduler());
     consensusFactory =
         RootLogRecorder.wrapFactory(
-            cluster.getConsensus().createFactory(nodeId, process, override, this::recordReplica),
+            cluster.getConsensus().createFactory(nodeId, process, drive, override, this::recordReplica),
             cluster.getHistory());
     node =
         new Node(
@@ -112,6 +115,10 @@ public final class SimulatedNode implements Environment, NodeProbe {
     return shardLoops.get(shard % shardLoops.size());
   }
 
+  public SimulatedDrive getDrive() {
+    return drive;
+  }
+
   /** Makes the node report that its disk hangs from now on. Its replicas are not affected. */
   public void reportDiskStall() {
     diskStallNanos = OptionalLong.of(nodeLoop.getNanoTime());
@@ -128,7 +135,9 @@ public final class SimulatedNode implements Environment, NodeProbe {
 
   @Override
   public long getDiskWaitNanos() {
-    return nodeLoop.getNanoTime() - diskStallNanos.orElseGet(nodeLoop::getNanoTime);
+    return Math.max(
+        drive.getWaitNanos(),
+        nodeLoop.getNanoTime() - diskStallNanos.orElseGet(nodeLoop::getNanoTime));
   }
 
   @Override

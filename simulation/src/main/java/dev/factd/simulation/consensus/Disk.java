@@ -16,7 +16,7 @@ import java.util.TreeSet;
 
 /** The durable state of one node, by group id. A new disk is empty. */
 public final class Disk {
-  final Map<Integer, GroupFiles> logs = new TreeMap<>();
+  final Map<Integer, ReplicaFiles> logs = new TreeMap<>();
   final Set<Integer> quarantinedGroupIds = new TreeSet<>();
   final Map<Integer, Incarnation> incarnations = new TreeMap<>();
   ClusterLayout layout = ClusterLayout.getDefaultInstance();
@@ -32,19 +32,12 @@ public final class Disk {
   public void addRestoredGroup(int groupId, Members members, ByteString state) {
     long base = layout.getRestoreRevision();
     Membership membership = new Membership(members, List.of());
-    if (RaftSettings.USES_RAFT_CORE) {
-      ReplicaFiles files = new ReplicaFiles();
-      files.saveTerm(base, RaftCore.NO_NODE);
-      files.saveSnapshot(
-          new SnapshotInfo(new LogPosition(base, base), membership, state.size(), state.hashCode()),
-          state);
-      logs.put(groupId, files);
-      return;
-    }
-    RaftLog log = new RaftLog(membership);
-    log.term = base;
-    log.putSnapshot(new RaftLog.Snapshot(new LogPosition(base, base), membership, state));
-    logs.put(groupId, log);
+    ReplicaFiles files = new ReplicaFiles();
+    files.saveTerm(base, RaftCore.NO_NODE);
+    files.saveSnapshot(
+        new SnapshotInfo(new LogPosition(base, base), membership, state.size(), state.hashCode()),
+        state);
+    logs.put(groupId, files);
   }
 
   /**

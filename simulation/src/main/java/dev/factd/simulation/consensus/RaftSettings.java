@@ -9,12 +9,12 @@ import java.util.List;
 /**
  * The settings of all simulated groups.
  *
- * @param electionTimeoutNanos a follower campaigns after one to two times this without a leader
+ * @param electionTimeoutNanos a follower of a busy group campaigns after this long without a leader
  * @param stepDownTimeoutNanos a leader steps down after this long without a majority
  * @param snapshotEntryCount a replica takes a snapshot after this many entries
  * @param isTransferEnabled if false, every leadership transfer fails, so a test keeps its leaders
- * @param batchBytes the size of a request of the Raft core. Its window and cache are multiples.
- * @param linkBytesPerSecond the rate at which the Raft core's entries and snapshots reach one node
+ * @param batchBytes the size of a request. The window and cache are multiples.
+ * @param linkBytesPerSecond the rate at which one node's entries and snapshots reach another
  */
 public record RaftSettings(
     long electionTimeoutNanos,
@@ -23,14 +23,6 @@ public record RaftSettings(
     boolean isTransferEnabled,
     int batchBytes,
     long linkBytesPerSecond) {
-  /**
-   * Runs {@code dev.factd.consensus.raft}, over disks that lose unsynced writes and links with a
-   * bandwidth, in place of {@link LegacyReplica}. It is off until every scenario test and mutation
-   * passes with it. Set {@code FACTD_SIMULATED_RAFT=core} to test a change of that package. See
-   * journal/raft-gate.md.
-   */
-  static final boolean USES_RAFT_CORE = "core".equals(System.getenv("FACTD_SIMULATED_RAFT"));
-
   private static final int TYPICAL_ENTRY_BYTES = 100;
 
   public RaftSettings(
@@ -53,10 +45,8 @@ public record RaftSettings(
         scheduler.drawElement(List.of(300L, 5_000L)) * MILLISECOND,
         scheduler.drawElement(List.of(8, 40, 1_000)),
         true,
-        USES_RAFT_CORE ? scheduler.drawElement(List.of(64, 512, 1 << 20)) : 1 << 20,
-        USES_RAFT_CORE
-            ? scheduler.drawElement(List.of(200_000L, 2_000_000L, Long.MAX_VALUE))
-            : Long.MAX_VALUE);
+        scheduler.drawElement(List.of(64, 512, 1 << 20)),
+        scheduler.drawElement(List.of(200_000L, 2_000_000L, Long.MAX_VALUE)));
   }
 
   long getSnapshotLogBytes() {
@@ -70,6 +60,7 @@ public record RaftSettings(
         defaults.preferredLeader(),
         defaults.randomSeed(),
         electionTimeoutNanos,
+        stepDownTimeoutNanos,
         defaults.commitNoticeDelayNanos(),
         batchBytes,
         defaults.windowBytes(),

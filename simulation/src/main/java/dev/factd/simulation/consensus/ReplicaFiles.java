@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link SimulatedStorage} has made durable. */
-final class ReplicaFiles implements GroupFiles {
+final class ReplicaFiles {
   private final List<Entry> entries = new ArrayList<>();
   private long firstIndex = 1;
   private long term;
@@ -19,8 +19,7 @@ final class ReplicaFiles implements GroupFiles {
   private @Nullable SnapshotInfo snapshot;
   private ByteString state = ByteString.EMPTY;
 
-  @Override
-  public ReplicaFiles copyFiles() {
+  ReplicaFiles copyFiles() {
     ReplicaFiles copy = new ReplicaFiles();
     copy.entries.addAll(entries);
     copy.firstIndex = firstIndex;

@@ -6,6 +6,7 @@ import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
+import dev.factd.consensus.raft.Entry;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
@@ -18,6 +19,7 @@ import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.SimulatedProcess;
 import dev.factd.transport.incarnation.Incarnation;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,8 +42,10 @@ public final class SimulatedConsensus {
 
   private record Address(int nodeId, int groupId) {}
 
+  private record CommittedEntry(long term, @Nullable ByteBuffer payload, Membership membership) {}
+
   private record Group(
-      Members initialMembers, List<RaftLog.Entry> committed, Map<Long, Integer> leadersByTerm) {}
+      Members initialMembers, List<CommittedEntry> committed, Map<Long, Integer> leadersByTerm) {}
 
   private record VoterSet(List<Integer> voters, long commitTimeNanos) {}
 
@@ -85,9 +89,11 @@ public final class SimulatedConsensus {
   public ConsensusFactory createFactory(
       int nodeId,
       SimulatedProcess process,
+      SimulatedDrive drive,
       RecoveryOverride startOverride,
       Consumer<Replica> openListener) {
     peerFilters.put(nodeId, new PeerFilter(startOverride.survivors(), getSavedLayout(nodeId)));
+    LinkBandwidth bandwidth = new LinkBandwidth(scheduler, settings.linkBytesPerSecond());
     return new ConsensusFactory() {
       private final Set<Integer> neverOpenedGroupIds = new HashSet<>();
       // startOverride concerns only the files that the node had at its start.
@@ -156,41 +162,24 @@ public final class SimulatedConsensus {
           Executor executor) {
         groups.putIfAbsent(
             groupId, new Group(knownMembers.members(), new ArrayList<>(), new HashMap<>()));
-        SimulatedProcess.Loop loop = process.createLoop("group " + groupId);
-        Map<Integer, GroupFiles> logs = getDisk(nodeId).logs;
-        if (RaftSettings.USES_RAFT_CORE) {
-          ReplicaFiles files =
-              (ReplicaFiles) logs.computeIfAbsent(groupId, _ -> new ReplicaFiles());
-          CoreReplica replica =
-              new CoreReplica(
-                  SimulatedConsensus.this, nodeId, groupId, files, loop, stateMachine, executor);
-          process.addCrashListener(replica::onCrash);
-          registerReplica(replica);
-          replica.start(
-              knownMembers,
-              preferredLeader,
-              takeOverride(groupId),
-              neverOpenedGroupIds.remove(groupId));
-          return replica;
-        }
-        Membership initialMembership = new Membership(knownMembers.members(), List.of());
-        RaftLog log = (RaftLog) logs.computeIfAbsent(groupId, _ -> new RaftLog(initialMembership));
-        log.setInitialMembership(initialMembership);
-        LegacyReplica replica =
-            new LegacyReplica(
+        Replica replica =
+            new Replica(
                 SimulatedConsensus.this,
                 nodeId,
                 groupId,
-                knownMembers,
-                log,
-                loop,
-                takeOverride(groupId),
-                () -> new Applier(scheduler, settings, log, loop, stateMachine, executor));
+                getDisk(nodeId).logs.computeIfAbsent(groupId, _ -> new ReplicaFiles()),
+                drive,
+                bandwidth,
+                process.createLoop("group " + groupId),
+                stateMachine,
+                executor);
+        process.addCrashListener(replica::onCrash);
         registerReplica(replica);
-        if (neverOpenedGroupIds.remove(groupId)) {
-          replica.rejoin.markNewGroup();
-        }
-        replica.start(preferredLeader == nodeId);
+        replica.start(
+            knownMembers,
+            preferredLeader,
+            takeOverride(groupId),
+            neverOpenedGroupIds.remove(groupId));
         return replica;
       }
 
@@ -312,7 +301,7 @@ public final class SimulatedConsensus {
         () -> {
           Replica receiver = findReplica(receiverId, groupId);
           if (receiver != null && !isIgnoredBy(receiverId, senderId)) {
-            receiver.submitTask(() -> handler.accept(receiver));
+            receiver.execute(() -> handler.accept(receiver));
           }
         });
   }
@@ -324,7 +313,8 @@ public final class SimulatedConsensus {
       ReplicaState state = new ReplicaState(0, false, LogPosition.EMPTY, membership, Set.of());
       PositionReply reply =
           new PositionReply(query.id(), state, true, false, false, false, Set.of());
-      sendMessage(nodeId, queryingId, groupId, sender -> sender.receiveReply(nodeId, reply));
+      sendMessage(
+          nodeId, queryingId, groupId, sender -> sender.replica.receiveReply(nodeId, reply));
     }
   }
 
@@ -343,25 +333,30 @@ public final class SimulatedConsensus {
         () -> "group " + groupId + " has two leaders in term " + term);
   }
 
-  void checkCommit(int groupId, long index, RaftLog.Entry entry) {
-    LogPosition position = new LogPosition(entry.term(), index);
+  void checkCommit(int groupId, Entry entry, Membership membership) {
+    LogPosition position = entry.getPosition();
+    long index = entry.index();
     if (groupId == ROOT_GROUP_ID
         && entry.payload() == null
         && !rootCommitPosition.isAtLeast(position)) {
       rootCommitPosition = position;
       rootVoterSets.add(
-          new VoterSet(
-              entry.membership().getEffectiveMembers().voters(), scheduler.getTimeNanos()));
+          new VoterSet(membership.getEffectiveMembers().voters(), scheduler.getTimeNanos()));
     }
     if (mayHaveLostEntries) {
       return;
     }
-    List<RaftLog.Entry> committed = getGroup(groupId).committed;
+    List<CommittedEntry> committed = getGroup(groupId).committed;
+    CommittedEntry actual =
+        new CommittedEntry(
+            entry.term(),
+            entry.payload() == null ? null : ByteBuffer.wrap(entry.payload()),
+            membership);
     if (index > committed.size()) {
-      committed.add(entry);
+      committed.add(actual);
     }
     Invariant.P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
-        committed.get((int) index - 1).equals(entry),
+        committed.get((int) index - 1).equals(actual),
         () -> "group " + groupId + " committed two entries at index " + index);
   }
 

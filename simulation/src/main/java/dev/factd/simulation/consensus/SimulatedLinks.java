@@ -1,32 +1,26 @@
 package dev.factd.simulation.consensus;
 
-import static dev.factd.simulation.runtime.Scheduler.SECOND;
-
-import com.google.protobuf.ByteString;
 import dev.factd.consensus.raft.Entry;
 import dev.factd.consensus.raft.RaftMessage;
-import dev.factd.consensus.raft.SnapshotInfo;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.replica.ReplicaNetwork;
 import dev.factd.transport.incarnation.IncarnationTable;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's links. Entries and snapshots queue for the bandwidth, and other messages do not.
  */
 final class SimulatedLinks implements ReplicaNetwork {
+  final int ownId;
   private final SimulatedConsensus consensus;
-  private final int ownId;
   private final int groupId;
   private final IncarnationTable incarnations;
-  private final Map<Integer, Long> busyUntilNanos = new HashMap<>();
+  private final LinkBandwidth bandwidth;
 
-  SimulatedLinks(SimulatedConsensus consensus, int ownId, int groupId) {
+  SimulatedLinks(SimulatedConsensus consensus, int ownId, int groupId, LinkBandwidth bandwidth) {
+    this.bandwidth = bandwidth;
     this.consensus = consensus;
     this.ownId = ownId;
     this.groupId = groupId;
@@ -35,7 +29,7 @@ final class SimulatedLinks implements ReplicaNetwork {
 
   @Override
   public void sendMessage(int nodeId, RaftMessage message) {
-    Consumer<CoreReplica> handler = peer -> peer.replica.receiveMessage(ownId, message);
+    Consumer<Replica> handler = peer -> peer.replica.receiveMessage(ownId, message);
     if (message instanceof RaftMessage.AppendRequest request) {
       sendBulk(nodeId, request.entries().stream().mapToLong(Entry::getByteCount).sum(), handler);
     } else {
@@ -51,35 +45,20 @@ final class SimulatedLinks implements ReplicaNetwork {
 
   @Override
   public void sendReply(int nodeId, PositionReply reply) {
-    sendNow(nodeId, peer -> peer.receiveReply(ownId, reply));
+    sendNow(nodeId, peer -> peer.replica.receiveReply(ownId, reply));
   }
 
-  /** Calls back zero or more times, with null if the node no longer has {@code snapshot}. */
-  void fetchSnapshot(int nodeId, SnapshotInfo snapshot, Consumer<@Nullable ByteString> callback) {
-    sendNow(
-        nodeId,
-        peer -> {
-          ByteString state = peer.files.hasSnapshot(snapshot) ? peer.files.getState() : null;
-          peer.links.sendBulk(ownId, state == null ? 0 : state.size(), _ -> callback.accept(state));
-        });
+  /** Returns the delay after which the message leaves. */
+  long sendBulk(int nodeId, long byteCount, Consumer<Replica> handler) {
+    long delayNanos = bandwidth.reserveBytes(nodeId, byteCount);
+    consensus.scheduler.schedule(delayNanos, () -> sendNow(nodeId, handler));
+    return delayNanos;
   }
 
-  long getTransferNanos(long byteCount) {
-    return byteCount * SECOND / consensus.settings.linkBytesPerSecond();
-  }
-
-  private void sendBulk(int nodeId, long byteCount, Consumer<CoreReplica> handler) {
-    long nowNanos = consensus.scheduler.getTimeNanos();
-    long endNanos =
-        Math.max(nowNanos, busyUntilNanos.getOrDefault(nodeId, 0L)) + getTransferNanos(byteCount);
-    busyUntilNanos.put(nodeId, endNanos);
-    consensus.scheduler.schedule(endNanos - nowNanos, () -> sendNow(nodeId, handler));
-  }
-
-  private void sendNow(int nodeId, Consumer<CoreReplica> handler) {
+  void sendNow(int nodeId, Consumer<Replica> handler) {
     // A queued message must not leave as one of the node's next process.
     if (incarnations.equals(consensus.network.getIncarnations(ownId))) {
-      consensus.sendMessage(ownId, nodeId, groupId, peer -> handler.accept((CoreReplica) peer));
+      consensus.sendMessage(ownId, nodeId, groupId, handler);
     }
   }
 

@@ -2,7 +2,6 @@ package dev.factd.simulation.consensus;
 
 import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
-import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
 import com.google.protobuf.ByteString;
 import dev.factd.consensus.LogPosition;
@@ -24,27 +23,27 @@ import java.util.function.Consumer;
 /**
  * A disk whose writes become durable only at the end of a sync. A crash keeps a random prefix of
  * the others, which may end within one append: the production log's checksums turn a torn write
- * into that. Each operation is as slow as a message, so a faulty network also stalls disks for
- * seconds.
+ * into that.
  */
 final class SimulatedStorage implements ReplicaStorage {
-  private static final long DOWNLOAD_TIMEOUT_NANOS = SECOND;
-
-  private final SimulatedConsensus consensus;
   private final Scheduler scheduler;
   private final ReplicaFiles files;
+  private final SimulatedDrive drive;
   private final EventLoop loop;
   private final SimulatedLinks links;
   private final ArrayDeque<Runnable> unsyncedWrites = new ArrayDeque<>();
-  private long durableWriteCount;
-  private long lastSyncEndNanos;
-  private long finishedDownloadCount;
+  // The callbacks of the running sync, followed by those that share the next one.
+  private final List<Runnable> syncCallbacks = new ArrayList<>();
   private boolean isClosed;
 
   SimulatedStorage(
-      SimulatedConsensus consensus, ReplicaFiles files, EventLoop loop, SimulatedLinks links) {
-    this.consensus = consensus;
-    this.scheduler = consensus.scheduler;
+      Scheduler scheduler,
+      ReplicaFiles files,
+      SimulatedDrive drive,
+      EventLoop loop,
+      SimulatedLinks links) {
+    this.scheduler = scheduler;
+    this.drive = drive;
     this.files = files;
     this.loop = loop;
     this.links = links;
@@ -53,7 +52,7 @@ final class SimulatedStorage implements ReplicaStorage {
   /** Ends all changes of the files, as a power loss does. */
   void loseUnsyncedWrites() {
     if (!isClosed) {
-      persistWrites(durableWriteCount + scheduler.getRandom().nextInt(unsyncedWrites.size() + 1));
+      persistWrites(scheduler.getRandom().nextInt(unsyncedWrites.size() + 1));
       isClosed = true;
     }
   }
@@ -85,22 +84,33 @@ final class SimulatedStorage implements ReplicaStorage {
 
   @Override
   public void syncWrites(Runnable callback) {
-    long writeCount = durableWriteCount + unsyncedWrites.size();
-    long nowNanos = scheduler.getTimeNanos();
-    lastSyncEndNanos =
-        Math.max(lastSyncEndNanos + 1, nowNanos + consensus.network.drawDelayNanos());
-    scheduler.schedule(
-        lastSyncEndNanos - nowNanos,
-        () -> {
-          if (!isClosed) {
-            persistWrites(writeCount);
-            loop.execute(callback);
-          }
-        });
+    syncCallbacks.add(callback);
+    if (syncCallbacks.size() == 1) {
+      startSync();
+    }
   }
 
-  private void persistWrites(long writeCount) {
-    for (; durableWriteCount < writeCount; durableWriteCount++) {
+  private void startSync() {
+    int writeCount = unsyncedWrites.size();
+    int callbackCount = syncCallbacks.size();
+    drive.submitOperation(() -> finishSync(writeCount, callbackCount));
+  }
+
+  private void finishSync(int writeCount, int callbackCount) {
+    if (isClosed) {
+      return;
+    }
+    persistWrites(writeCount);
+    List<Runnable> callbacks = syncCallbacks.subList(0, callbackCount);
+    callbacks.forEach(loop::execute);
+    callbacks.clear();
+    if (!syncCallbacks.isEmpty()) {
+      startSync();
+    }
+  }
+
+  private void persistWrites(int writeCount) {
+    for (int index = 0; index < writeCount; index++) {
       unsyncedWrites.remove().run();
     }
   }
@@ -109,7 +119,7 @@ final class SimulatedStorage implements ReplicaStorage {
   public void readEntries(
       long firstIndex, long lastIndex, int maxBytes, Consumer<List<Entry>> callback) {
     List<Entry> entries = files.readEntries(firstIndex, lastIndex, maxBytes);
-    loop.schedule(consensus.network.drawDelayNanos(), () -> callback.accept(entries));
+    drive.submitOperation(() -> loop.execute(() -> callback.accept(entries)));
   }
 
   // No simulated operator reads the copy.
@@ -134,42 +144,29 @@ final class SimulatedStorage implements ReplicaStorage {
 
   @Override
   public void downloadSnapshot(int nodeId, SnapshotInfo snapshot, Consumer<Boolean> callback) {
-    long downloadIndex = finishedDownloadCount;
-    loop.schedule(
-        DOWNLOAD_TIMEOUT_NANOS + links.getTransferNanos(snapshot.fileBytes()),
-        () -> {
-          if (tryFinishDownload(downloadIndex)) {
-            callback.accept(false);
-          }
-        });
-    links.fetchSnapshot(
-        nodeId,
-        snapshot,
-        state -> {
-          if (!tryFinishDownload(downloadIndex)) {
-            return;
-          }
-          if (state == null) {
-            callback.accept(false);
-          } else {
-            storeSnapshot(snapshot, state, () -> callback.accept(true));
-          }
-        });
-  }
-
-  private boolean tryFinishDownload(long downloadIndex) {
-    if (downloadIndex != finishedDownloadCount) {
-      return false;
-    }
-    finishedDownloadCount++;
-    return true;
+    new SnapshotDownload(
+            links,
+            loop,
+            nodeId,
+            snapshot,
+            state -> {
+              if (state == null) {
+                callback.accept(false);
+              } else {
+                storeSnapshot(snapshot, state, () -> callback.accept(true));
+              }
+            })
+        .requestChunk();
   }
 
   private void storeSnapshot(SnapshotInfo snapshot, ByteString state, Runnable callback) {
-    if (!isClosed) {
-      files.saveSnapshot(snapshot, state);
-      loop.execute(callback);
-    }
+    drive.submitOperation(
+        () -> {
+          if (!isClosed) {
+            files.saveSnapshot(snapshot, state);
+            loop.execute(callback);
+          }
+        });
   }
 
   @Override
@@ -194,7 +191,7 @@ final class SimulatedStorage implements ReplicaStorage {
     return 0;
   }
 
-  // CoreReplica has already released the files, because a successor may open them at once.
+  // Replica has already released the files, because a successor may open them at once.
   @Override
   public void close(boolean shouldDeleteFiles) {}
 }

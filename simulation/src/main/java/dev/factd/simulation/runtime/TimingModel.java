@@ -17,11 +17,11 @@ public interface TimingModel {
 
   void recordPeerMessage(int senderId, int receiverId, PeerMessage message);
 
-  /** Runs {@code append} once a leader's entry is synced. Appends of one group keep their order. */
-  void syncEntry(int groupId, int byteCount, Runnable append);
+  /** Called in the task that appends an entry of {@code byteCount} bytes on a leader. */
+  void recordEntry(int byteCount);
 
-  /** Returns whether followers learn a commit index at once, rather than with the next append. */
-  boolean shouldAnnounceCommit();
+  /** Returns the duration of a sync or a read on a healthy disk. */
+  long drawDiskDelayNanos();
 
   /** Tasks take no time but start after random delays, so that loops interleave freely. */
   record Randomized(Scheduler scheduler) implements TimingModel {
@@ -45,13 +45,11 @@ public interface TimingModel {
     public void recordPeerMessage(int senderId, int receiverId, PeerMessage message) {}
 
     @Override
-    public void syncEntry(int groupId, int byteCount, Runnable append) {
-      append.run();
-    }
+    public void recordEntry(int byteCount) {}
 
     @Override
-    public boolean shouldAnnounceCommit() {
-      return scheduler.drawBoolean(0.3);
+    public long drawDiskDelayNanos() {
+      return 20 * MICROSECOND + scheduler.drawExponential(300 * MICROSECOND);
     }
   }
 }
