@@ -134,7 +134,15 @@ final class Follower {
     if (log.containsPosition(snapshot.position())) {
       log.commitThrough(snapshot.position().index());
     } else {
+      LogPosition replaced = log.getLastPosition();
       log.resetTo(snapshot, state.output);
+      if (state.role != Role.FOLLOWER) {
+        state.becomeFollower();
+      }
+      // During the download, this replica may have led or helped to start a later epoch.
+      if (RecoveryEpoch.isDue(replaced) && !snapshot.position().isAtLeast(replaced)) {
+        state.rejoin.raiseLowerBound(replaced);
+      }
     }
     if (pendingOffer != null
         && pendingOffer.term() == state.getTerm()
