@@ -6,7 +6,6 @@ import dev.factd.simulation.consensus.RaftSettings;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * The layout and the settings of a simulated cluster.
@@ -82,17 +81,14 @@ public record ClusterSettings(
 
   NodeConfig createNodeConfig(
       int nodeId,
+      List<Integer> initialNodeIds,
       boolean isDiskTrusted,
       Set<Integer> survivorIds,
       List<Integer> acceptedLossShards,
       boolean isAutoInit) {
-    List<NodeInfo> nodes =
-        IntStream.range(0, nodeId < nodeCount ? nodeCount : 0)
-            .mapToObj(ClusterSettings::createNodeInfo)
-            .toList();
     return new NodeConfig(
         nodeId,
-        nodes,
+        initialNodeIds.stream().map(ClusterSettings::createNodeInfo).toList(),
         shardCount,
         replicaCount,
         isReplicaCountExplicit,

@@ -85,7 +85,7 @@ public final class FaultInjector {
     }
   }
 
-  /** Heals the network and starts all nodes. Pauses and hung disks end by themselves. */
+  /** Heals the network and the disks, and starts all nodes. Pauses end by themselves. */
   public void stop() {
     scheduler.trace(() -> "faults stop");
     isActive = false;
@@ -95,7 +95,9 @@ public final class FaultInjector {
     for (int nodeId = 0; nodeId < cluster.getNodes().size(); nodeId++) {
       cluster.getDuplicates().removeOriginal(nodeId);
       startNode(nodeId);
-      cluster.getNode(nodeId).getDrive().setMeanExtraDelay(0);
+      SimulatedDrive drive = cluster.getNode(nodeId).getDrive();
+      drive.setMeanExtraDelay(0);
+      drive.endHang();
     }
   }
 
@@ -153,7 +155,13 @@ public final class FaultInjector {
     scheduler.trace(() -> "node " + nodeId + " has a hung disk for " + durationNanos + " ns");
     SimulatedDrive drive = cluster.getNode(nodeId).getDrive();
     drive.startHang();
-    scheduler.schedule(durationNanos, drive::endHang);
+    scheduler.schedule(
+        durationNanos,
+        () -> {
+          if (isActive) {
+            drive.endHang();
+          }
+        });
   }
 
   private void changeNetworkQuality() {

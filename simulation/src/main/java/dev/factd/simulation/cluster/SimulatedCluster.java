@@ -27,6 +27,7 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<Integer> memberIds = new ArrayList<>();
 
+  private List<Integer> initialNodeIds;
   private int shardCount;
   private boolean isAutoInit = true;
 
@@ -42,13 +43,14 @@ public final class SimulatedCluster {
     this.scheduler = scheduler;
     this.settings = settings;
     this.shardCount = settings.shardCount();
+    this.initialNodeIds = IntStream.range(0, settings.nodeCount()).boxed().toList();
     this.network = new Network(scheduler);
     this.consensus = new SimulatedConsensus(scheduler, network, settings.raft());
     this.history = new History(scheduler);
     for (int nodeId = 0; nodeId < settings.nodeCount() + settings.spareNodeCount(); nodeId++) {
       startEmptyNode();
     }
-    IntStream.range(0, settings.nodeCount()).forEach(memberIds::add);
+    memberIds.addAll(initialNodeIds);
   }
 
   /** Returns the mutable list of the nodes that are members once all requests are carried out. */
@@ -63,6 +65,11 @@ public final class SimulatedCluster {
   /** Returns the most shards that any layout has had. */
   public int getShardCount() {
     return shardCount;
+  }
+
+  /** Returns the nodes of --nodes, or none for a node that starts with --address. */
+  List<Integer> listInitialNodeIds(int nodeId) {
+    return initialNodeIds.contains(nodeId) ? initialNodeIds : List.of();
   }
 
   /** Until a layout is committed, nodes start with --auto-init. */
@@ -146,6 +153,10 @@ public final class SimulatedCluster {
   /** Gives crashed nodes the disks of a restore. */
   public void installRestoredDisks(Map<Integer, Disk> disks) {
     disks.forEach(consensus::replaceDisk);
+    if (disks.size() == 1) {
+      // The only node of a cluster that has never had another needs --nodes.
+      initialNodeIds = List.copyOf(disks.keySet());
+    }
   }
 
   /** Starts a node with an empty disk, and returns its id, which is the next unused one. */

@@ -75,12 +75,15 @@ public final class SimulatedNode implements Environment, NodeProbe {
     drive = new SimulatedDrive(cluster.getScheduler());
     consensusFactory =
         RootLogRecorder.wrapFactory(
-            cluster.getConsensus().createFactory(nodeId, process, drive, override, this::recordReplica),
+            cluster
+                .getConsensus()
+                .createFactory(nodeId, process, drive, override, this::recordReplica),
             cluster.getHistory());
     node =
         new Node(
             settings.createNodeConfig(
                 nodeId,
+                cluster.listInitialNodeIds(nodeId),
                 isDiskTrusted,
                 override.survivors(),
                 acceptedLossShards,

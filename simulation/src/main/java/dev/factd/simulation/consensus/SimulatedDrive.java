@@ -9,7 +9,7 @@ public final class SimulatedDrive {
   private final Scheduler scheduler;
   private final List<Runnable> blockedCompletions = new ArrayList<>();
   private long meanExtraDelayNanos;
-  private int activeHangCount;
+  private boolean isHung;
   private long firstBlockedNanos;
 
   public SimulatedDrive(Scheduler scheduler) {
@@ -21,16 +21,15 @@ public final class SimulatedDrive {
     meanExtraDelayNanos = delayNanos;
   }
 
-  /** Completes no operation until each call has had its {@link #endHang}. */
+  /** Completes no operation until {@link #endHang}. */
   public void startHang() {
-    activeHangCount++;
+    isHung = true;
   }
 
   public void endHang() {
-    if (--activeHangCount == 0) {
-      blockedCompletions.forEach(this::submitOperation);
-      blockedCompletions.clear();
-    }
+    isHung = false;
+    blockedCompletions.forEach(this::submitOperation);
+    blockedCompletions.clear();
   }
 
   /** Returns how long the hang has blocked an operation, or 0. */
@@ -46,7 +45,7 @@ public final class SimulatedDrive {
   }
 
   private void completeOperation(Runnable completion) {
-    if (activeHangCount == 0) {
+    if (!isHung) {
       completion.run();
       return;
     }

@@ -29,6 +29,8 @@ final class SimulatedLinks implements ReplicaNetwork {
 
   @Override
   public void sendMessage(int nodeId, RaftMessage message) {
+    consensus.scheduler.tracePeerMessage(
+        () -> ownId + " -> " + nodeId + " group " + groupId + " " + message);
     Consumer<Replica> handler = peer -> peer.replica.receiveMessage(ownId, message);
     if (message instanceof RaftMessage.AppendRequest request) {
       sendBulk(nodeId, request.entries().stream().mapToLong(Entry::getByteCount).sum(), handler);
@@ -64,7 +66,11 @@ final class SimulatedLinks implements ReplicaNetwork {
 
   @Override
   public long getRoundTripNanos(Set<Integer> nodeIds) {
-    return 0;
+    return nodeIds.stream()
+        .filter(nodeId -> nodeId != ownId)
+        .mapToLong(nodeId -> consensus.network.getMeanRoundTripNanos(ownId, nodeId))
+        .max()
+        .orElse(0);
   }
 
   @Override

@@ -103,6 +103,13 @@ public final class Network {
             + scheduler.drawExponential(quality.meanDelayNanos);
   }
 
+  /** Ignores long delays, as the transport's estimate does. */
+  public long getMeanRoundTripNanos(int firstId, int secondId) {
+    return 2 * (scheduler.getTiming().getMinNetworkDelayNanos() + quality.meanDelayNanos)
+        + sendDelaysNanos.getOrDefault(firstId, 0L)
+        + sendDelaysNanos.getOrDefault(secondId, 0L);
+  }
+
   /** Starts the routing of a new run of a node, on {@code loop}. */
   public void attachNode(int nodeId, EventLoop loop, IncarnationTable incarnations) {
     NodeRouter router = new NodeRouter(this, nodeId, loop, incarnations);

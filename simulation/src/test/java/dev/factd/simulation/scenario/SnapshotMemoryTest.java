@@ -82,7 +82,7 @@ class SnapshotMemoryTest {
   private static void startRootSnapshotLoad(TestCluster context, int nodeId) {
     context.network.dropMessages(
         TestCluster.matchNode(nodeId, TestCluster.ROOT_GROUP, Network.PEER_CHANNEL));
-    for (int count = 0; count < 150; count++) {
+    for (int count = 0; count < 300; count++) {
       context.putEvidence("other", count);
     }
     context.runFor(500);
