@@ -22,8 +22,10 @@
     <module>launcher</module>
     <module>bench</module>
     <module>bench/postgres</module>
+    <module>sink</module>
     <module>cli</module>
     <module>system-tests</module>
+    <module>connector-tests</module>
     <module>experiments</module>
   </modules>
 
@@ -31,6 +33,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <grpc.version>1.85.1</grpc.version>
+    <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -Xep:DefaultLocale:ERROR -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-(test-)?sources/.*</errorprone.options>
   </properties>
@@ -150,6 +153,11 @@
       <dependency>
         <groupId>dev.factd</groupId>
         <artifactId>factd-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.factd</groupId>
+        <artifactId>factd-sink</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

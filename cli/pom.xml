@@ -18,6 +18,10 @@
       <artifactId>factd-bench</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.factd</groupId>
+      <artifactId>factd-sink</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

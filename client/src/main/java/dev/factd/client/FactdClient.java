@@ -2,6 +2,7 @@ package dev.factd.client;
 
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
+import dev.factd.client.NoticeConsumer.Mode;
 import dev.factd.client.internal.Cluster;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
@@ -284,6 +285,15 @@ public final class FactdClient implements AutoCloseable {
         ScannedFact::getDefinition);
   }
 
+  /**
+   * Like {@link #scanFacts(String)}, and each fact has its last commit unless {@code subscription}
+   * has yet to acknowledge that version. Acknowledge nothing during the scan.
+   */
+  public Iterator<ScannedFact> scanCommits(String subscription, String prefix) {
+    return scanAllShards(
+        ScanFactsRequest.newBuilder().setPrefix(prefix).setSubscription(subscription).build());
+  }
+
   private Iterator<ScannedFact> scanAllShards(ScanFactsRequest request) {
     return Iterators.concat(
         IntStream.range(0, getTopology().getShardsCount())
@@ -368,14 +378,25 @@ public final class FactdClient implements AutoCloseable {
   /** Starts delivering the notices of an existing subscription, from its durable cursor. */
   public NoticeConsumer consume(String name, NoticeHandler handler) {
     return new NoticeConsumer(
-            cluster, options.timeout(), name, Collections.emptyIterator(), handler, false)
+            cluster, options.timeout(), name, Collections.emptyIterator(), handler, Mode.AUTOMATIC)
         .start();
   }
 
   /** Like {@link #consume}, but only {@link NoticeConsumer#acknowledge} acknowledges notices. */
   public NoticeConsumer consumeWithManualAcknowledgement(String name, NoticeHandler handler) {
     return new NoticeConsumer(
-            cluster, options.timeout(), name, Collections.emptyIterator(), handler, true)
+            cluster, options.timeout(), name, Collections.emptyIterator(), handler, Mode.MANUAL)
+        .start();
+  }
+
+  /**
+   * Like {@link #consumeWithManualAcknowledgement}, and at once takes all shards from an earlier
+   * consumer of this kind, even from a paused one. That consumer reconnects until it is closed, so
+   * the caller must elect one of its instances.
+   */
+  public NoticeConsumer consumeExclusively(String name, NoticeHandler handler) {
+    return new NoticeConsumer(
+            cluster, options.timeout(), name, Collections.emptyIterator(), handler, Mode.EXCLUSIVE)
         .start();
   }
 
@@ -399,7 +420,7 @@ public final class FactdClient implements AutoCloseable {
     Iterator<Runnable> scanSteps =
         Iterators.transform(scanFacts(request.getPrefix()), fact -> () -> factHandler.accept(fact));
     return new NoticeConsumer(
-            cluster, options.timeout(), request.getName(), scanSteps, noticeHandler, false)
+            cluster, options.timeout(), request.getName(), scanSteps, noticeHandler, Mode.AUTOMATIC)
         .start();
   }
 

@@ -56,6 +56,16 @@ public final class NoticeConsumer implements AutoCloseable {
   /** One reset can end two streams: its own, and the next one through a change of the route. */
   private static final int MAX_FAILED_STREAM_COUNT = 2;
 
+  /** A stream replaces the earlier stream of its subscription with the same consumer id. */
+  private static final long EXCLUSIVE_CONSUMER_ID = 1;
+
+  /** Whether the handler's return acknowledges a batch. An EXCLUSIVE consumer is also MANUAL. */
+  enum Mode {
+    AUTOMATIC,
+    MANUAL,
+    EXCLUSIVE
+  }
+
   private record Delivery(@Nullable ConsumeStream stream, NoticeBatch batch, int revocationCount) {
     /** Another stream repeats the batches of one that has ended, or has lost their shard. */
     boolean isCurrent() {
@@ -101,7 +111,7 @@ public final class NoticeConsumer implements AutoCloseable {
       String subscription,
       Iterator<Runnable> initialSteps,
       NoticeHandler handler,
-      boolean isAcknowledgementManual) {
+      Mode mode) {
     FactdException error =
         Failures.validateSize(
             "subscription name", subscription.getBytes(UTF_8).length, Limits.MAX_KEY_BYTES);
@@ -111,7 +121,7 @@ public final class NoticeConsumer implements AutoCloseable {
     if (error != null) {
       throw error;
     }
-    this.isAcknowledgementManual = isAcknowledgementManual;
+    this.isAcknowledgementManual = mode != Mode.AUTOMATIC;
     this.cluster = cluster;
     this.maxQueuedBytes = cluster.getReceiveBufferBytes();
     this.closeTimeout = closeTimeout;
@@ -120,7 +130,8 @@ public final class NoticeConsumer implements AutoCloseable {
         ConsumerHello.newBuilder()
             .setSubscription(subscription)
             .setAcceptsRevocations(true)
-            .setConsumerId(new SecureRandom().nextLong())
+            .setConsumerId(
+                mode == Mode.EXCLUSIVE ? EXCLUSIVE_CONSUMER_ID : new SecureRandom().nextLong())
             .build();
     streams =
         new StreamSet<>(

@@ -54,7 +54,8 @@ class ArchitectureTest {
     "checker,   checker",
     "launcher,  launcher client protocol",
     "bench,     bench launcher checker worker client protocol",
-    "cli,       cli bench server raft.storage launcher worker client protocol"
+    "sink,      sink client protocol",
+    "cli,       cli sink bench server raft.storage launcher worker client protocol"
   })
   void moduleDependsOnlyOnItsAllowedModules(String module, String allowedModules) {
     noClasses()

@@ -7,6 +7,7 @@ import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.InputRef;
+import dev.factd.core.fact.Outbox;
 import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.TermLoop;
 import dev.factd.core.root.EvidenceTable;
@@ -24,6 +25,7 @@ import dev.factd.protocol.FencingToken;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.ScanFactsResponse;
+import dev.factd.protocol.ScannedCommit;
 import dev.factd.protocol.ScannedFact;
 import dev.factd.protocol.StaleCause;
 import dev.factd.protocol.VersionedKey;
@@ -38,6 +40,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Explains, scans and lists facts, and reports the progress of writes. Call it only after a barrier
@@ -251,6 +254,9 @@ public final class FactInspector {
             : repairs.describeFact(record);
     ScannedFact.Builder fact =
         response.addFactsBuilder().setDefinition(record.getDefinition()).setResult(result);
+    if (!request.getSubscription().isEmpty()) {
+      addCommit(record, store.getOutbox().getSubscriptions().get(request.getSubscription()), fact);
+    }
     int hintBytes = 0;
     for (InputRef input : request.getIncludeHints() ? record.getInputs() : List.<InputRef>of()) {
       hintBytes += input.getKey().length;
@@ -262,6 +268,20 @@ public final class FactInspector {
           .setKindValue(input.getKind())
           .setKeyBytes(input.copyKey());
     }
-    return record.getBytes().length + hintBytes;
+    return record.getBytes().length + hintBytes + fact.getCommit().getSerializedSize();
+  }
+
+  /** Without a {@code subscription}, no notice is pending. Its consumer learns that it is gone. */
+  private static void addCommit(
+      FactRecord record, Outbox.@Nullable Subscription subscription, ScannedFact.Builder fact) {
+    if (subscription != null && record.getVersion() > subscription.cursor()) {
+      fact.setHasPendingNotice(true);
+    } else if (record.hasValue()) {
+      ScannedCommit.Builder commit =
+          fact.getCommitBuilder()
+              .setRevision(record.getValidatedRevision())
+              .setValue(record.getValue());
+      record.getInputs().forEach(input -> commit.addInputs(input.toVersionedKey()));
+    }
   }
 }

@@ -1,0 +1,293 @@
+package dev.factd.connectortests;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static dev.factd.connectortests.TopicReader.getHeader;
+import static dev.factd.connectortests.Waits.TIMEOUT;
+import static dev.factd.connectortests.Waits.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.cli.common.ExitStatus;
+import dev.factd.client.FactdClient;
+import dev.factd.client.LookupOptions;
+import dev.factd.launcher.JavaProcess;
+import dev.factd.launcher.LocalCluster;
+import dev.factd.launcher.LocalNode;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.ScannedFact;
+import dev.factd.protocol.SubscribeRequest;
+import dev.factd.worker.Worker;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test has a topic, and a prefix with the same name whose facts copy one evidence record. */
+class KafkaSinkTest {
+  @TempDir static Path directory;
+  private static KafkaBroker broker;
+  private static LocalCluster cluster;
+  private static FactdClient client;
+  private static Worker worker;
+
+  private String topic;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+    broker = new KafkaBroker(directory);
+    cluster =
+        LocalCluster.builder(directory)
+            .setNodeCount(1)
+            .addServerArguments("--shards=2")
+            .addJvmOptions("-Xmx1g")
+            .startAndWait(TIMEOUT);
+    client = FactdClient.connect(getEndpoint()).withTimeout(TIMEOUT);
+    worker =
+        Worker.builder(getEndpoint())
+            .slots(16)
+            .register(
+                "copy",
+                context ->
+                    context.readEvidence(context.getParameters().toStringUtf8()).orElseThrow())
+            .start();
+    Files.writeString(directory.resolve("client.properties"), "session.timeout.ms=3000\n");
+  }
+
+  @AfterAll
+  static void stopServers() throws Exception {
+    try (var _ = broker;
+        var _ = cluster;
+        var _ = client;
+        var _ = worker) {}
+  }
+
+  @BeforeEach
+  void selectTopic(TestInfo test) {
+    topic = test.getTestMethod().orElseThrow().getName();
+  }
+
+  @Test
+  void publishesCurrentStateChangesAndTombstones() throws Exception {
+    List<String> keys = defineFacts(3);
+    long firstVersion = client.put(topic, copyFromUtf8("1")).getVersion();
+    LookupResult first = waitForValid(keys).getFirst();
+
+    try (var _ = new Connector(createArguments());
+        TopicReader reader = new TopicReader(broker, topic)) {
+      reader.waitForValues(createValues(keys, "1"));
+      assertRecord(reader.getLastRecord(keys.getFirst()), first, firstVersion);
+
+      long secondVersion = client.put(topic, copyFromUtf8("2")).getVersion();
+      reader.waitForValues(createValues(keys, "2"));
+      assertRecord(
+          reader.getLastRecord(keys.getFirst()), client.lookup(keys.getFirst()), secondVersion);
+
+      client.deleteFact(keys.getFirst());
+      reader.waitForValues(createValues(keys.subList(1, 3), "2"));
+      assertThat(getHeader(reader.getLastRecord(keys.getFirst()), "factd.change"))
+          .isEqualTo("deleted");
+
+      client.delete(topic);
+      reader.waitForValues(Map.of());
+      assertThat(getHeader(reader.getLastRecord(keys.getLast()), "factd.change"))
+          .isEqualTo("withdrawn");
+    }
+    assertThat(
+            new Connector(createArguments("--subscription=other"))
+                .waitForExit(ExitStatus.INVALID_INPUT))
+        .contains("belongs to subscription 'kafka/" + topic);
+  }
+
+  @Test
+  void scanLeavesUnacknowledgedVersionsToTheirNotices() throws Exception {
+    List<String> keys = defineFacts(20);
+    client.subscribe(
+        SubscribeRequest.newBuilder()
+            .setName("kafka/" + topic)
+            .setPrefix(topic + "/")
+            .setIncludeValues(true)
+            .build());
+    for (String value : List.of("1", "2", "3")) {
+      client.put(topic, copyFromUtf8(value));
+      waitForValid(keys);
+    }
+    assertThat(client.scanCommits("kafka/" + topic, topic + "/"))
+        .toIterable()
+        .hasSize(20)
+        .allMatch(ScannedFact::getHasPendingNotice);
+
+    try (var _ = new Connector(createArguments());
+        TopicReader reader = new TopicReader(broker, topic)) {
+      client.put(topic, copyFromUtf8("4"));
+      reader.waitForValues(createValues(keys, "4"));
+    }
+  }
+
+  @Test
+  void changesOnlyOmitsExistingFacts() throws Exception {
+    List<String> keys = defineFacts(2);
+    client.put(topic, copyFromUtf8("1"));
+    waitForValid(keys);
+
+    try (var _ = new Connector(createArguments("--changes-only"));
+        TopicReader reader = new TopicReader(broker, topic)) {
+      waitUntilAsserted(
+          () -> {
+            client.invalidate(keys.getLast());
+            waitForValid(keys);
+            reader.readAvailableRecords();
+            assertThat(reader.getValues()).isEqualTo(Map.of(keys.getLast(), "1"));
+          });
+    }
+  }
+
+  @Test
+  void pausedInstanceOverwritesNothingAfterSplit() throws Exception {
+    List<String> keys = defineFacts(2000);
+    client.put(topic, copyFromUtf8("0"));
+    try (JavaProcess first =
+            JavaProcess.builder("dev.factd.cli.Main", directory.resolve("sink.log"))
+                .addArguments(createArguments())
+                .start();
+        TopicReader reader = new TopicReader(broker, topic)) {
+      reader.waitForValues(createValues(keys, "0"));
+
+      // The instance has these notices in its buffers, or in an open transaction.
+      client.put(topic, copyFromUtf8("1"));
+      waitForValid(keys.subList(0, 1));
+      first.pause();
+      waitForValid(keys);
+      client.put(topic, copyFromUtf8("2"));
+      waitForValid(keys);
+      client.splitShards(4);
+      waitUntilAsserted(() -> assertThat(client.getTopology().getShardsCount()).isEqualTo(4));
+      try (var _ = new Connector(createArguments())) {
+        client.put(topic, copyFromUtf8("3"));
+        reader.waitForValues(createValues(keys, "3"));
+        first.resume();
+        client.put(topic, copyFromUtf8("4"));
+        reader.waitForValues(createValues(keys, "4"));
+      }
+
+      client.put(topic, copyFromUtf8("5"));
+      reader.waitForValues(createValues(keys, "5"));
+    }
+  }
+
+  @Test
+  void resynchronizesAfterRecoveryAndAfterUnsubscribe() throws Exception {
+    List<String> keys = defineFacts(10);
+    client.put(topic, copyFromUtf8("1"));
+    waitForValid(keys);
+    LocalNode node = cluster.getNode(0);
+    node.saveDataDirectory();
+
+    try (TopicReader reader = new TopicReader(broker, topic)) {
+      reader.allowRepetition();
+      try (var _ = new Connector(createArguments())) {
+        List<String> lostKeys = defineFacts(15);
+        reader.waitForValues(createValues(lostKeys, "1"));
+        node.restoreDataDirectory();
+        node.restart("--trust-disk");
+
+        reader.waitForValues(createValues(keys, "1"));
+        assertThat(getHeader(reader.getLastRecord(lostKeys.getLast()), "factd.change"))
+            .isEqualTo("absent");
+      }
+
+      client.unsubscribe("kafka/" + topic);
+      client.deleteFact(keys.getFirst());
+      client.put(topic, copyFromUtf8("2"));
+      waitForValid(keys.subList(1, 10));
+      try (var _ = new Connector(createArguments())) {
+        reader.waitForValues(createValues(keys.subList(1, 10), "2"));
+      }
+    }
+  }
+
+  @Test
+  void refusesPropertiesThatWouldRemoveTheFence() throws Exception {
+    Path file = Files.writeString(directory.resolve("bad.properties"), "\uFEFFtransactional.id=a");
+    Connector sink =
+        new Connector(
+            List.of(
+                "sink",
+                "kafka",
+                "--topic=" + topic,
+                "--endpoints=" + getEndpoint(),
+                "--bootstrap-servers=" + broker.getAddress(),
+                "--kafka-config=" + file));
+
+    assertThat(sink.waitForExit(ExitStatus.INVALID_INPUT)).contains("transactional.id itself");
+  }
+
+  private void assertRecord(
+      ConsumerRecord<String, String> record, LookupResult expected, long inputVersion) {
+    assertThat(getHeader(record, "factd.change")).isEqualTo("changed");
+    assertThat(getHeader(record, "factd.version")).isEqualTo(Long.toString(expected.getVersion()));
+    assertThat(Long.parseLong(getHeader(record, "factd.revision")))
+        .isGreaterThanOrEqualTo(inputVersion);
+    assertThat(getHeader(record, "factd.inputs"))
+        .isEqualTo("[{\"evidence\":\"%s\",\"version\":%s}]", topic, inputVersion);
+  }
+
+  private List<String> createArguments(String... extraArguments) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "sink",
+                "kafka",
+                "--topic=" + topic,
+                "--prefix=" + topic + "/",
+                "--partitions=3",
+                "--endpoints=" + getEndpoint(),
+                "--bootstrap-servers=" + broker.getAddress(),
+                "--kafka-config=" + directory.resolve("client.properties")));
+    arguments.addAll(List.of(extraArguments));
+    return arguments;
+  }
+
+  private List<String> defineFacts(int count) {
+    List<String> keys = IntStream.range(0, count).mapToObj(index -> topic + "/" + index).toList();
+    client.defineAll(
+        keys.stream()
+            .map(
+                key ->
+                    Definition.newBuilder()
+                        .setKey(key)
+                        .setFunction("copy")
+                        .setParameters(copyFromUtf8(topic))
+                        .build())
+            .toList());
+    return keys;
+  }
+
+  private static List<LookupResult> waitForValid(List<String> keys) {
+    waitUntilAsserted(
+        () ->
+            assertThat(client.lookupAll(keys, LookupOptions.waitFor(TIMEOUT)))
+                .allMatch(result -> result.getStatus() == FactStatus.FACT_STATUS_VALID));
+    return client.lookupAll(keys);
+  }
+
+  private static Map<String, String> createValues(List<String> keys, String value) {
+    Map<String, String> values = new HashMap<>();
+    keys.forEach(key -> values.put(key, value));
+    return values;
+  }
+
+  private static String getEndpoint() {
+    return cluster.getNode(0).getEndpoint();
+  }
+}

@@ -1,0 +1,88 @@
+package dev.factd.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SinkStateTest {
+  private static final SinkState.Identity IDENTITY = new SinkState.Identity("id", 3, "name", "a/");
+
+  private final SinkState state = new SinkState();
+  // The state topic after a compaction: the last record of each key, in offset order.
+  private final Map<Byte, byte[]> compactedTopic = new LinkedHashMap<>();
+
+  @Test
+  void compactedRecordsRestoreEveryVersion() throws IOException {
+    state.startSynchronization(IDENTITY);
+    state.finishSynchronization(List.of(7L));
+    for (int version = 1; version <= 700; version++) {
+      assertThat(state.advanceVersion(encodeKey(version), version)).isTrue();
+      logRecord();
+    }
+
+    SinkState restored = restoreState();
+
+    assertThat(restored.getIdentity()).isEqualTo(IDENTITY);
+    assertThat(restored.isSynchronizedWith(List.of(7L))).isTrue();
+    assertThat(restored.isSynchronizedWith(List.of(7L, 8L))).isFalse();
+    for (int version = 1; version <= 700; version++) {
+      assertThat(restored.advanceVersion(encodeKey(version), version)).isFalse();
+    }
+    assertThat(restored.advanceVersion(encodeKey(700), 701)).isTrue();
+  }
+
+  /** After a split, a child's versions may be below those that its parent has had since. */
+  @Test
+  void versionOfOneSlotHidesNoNoticeOfAnother() {
+    assertThat(state.advanceVersion(encodeKey(1), 1000)).isTrue();
+
+    assertThat(state.advanceVersion(encodeKey(2), 950)).isTrue();
+    assertThat(state.advanceVersion(encodeKey(2), 900)).isFalse();
+  }
+
+  @Test
+  void unfinishedSynchronizationVoidsEarlierRecords() throws IOException {
+    state.startSynchronization(IDENTITY);
+    state.finishSynchronization(List.of(7L));
+    logRecord();
+    state.advanceVersion(encodeKey(1), 1000);
+    logRecord();
+    state.startSynchronization(IDENTITY);
+    logRecord();
+
+    SinkState restored = restoreState();
+
+    assertThat(restored.isSynchronizedWith(List.of(7L))).isFalse();
+    assertThat(restored.advanceVersion(encodeKey(1), 5)).isTrue();
+  }
+
+  @Test
+  void foreignRecordIsRefused() {
+    assertThatThrownBy(() -> state.applyRecord("{}".getBytes(UTF_8)))
+        .hasMessage("format version 123 is not 1");
+  }
+
+  private void logRecord() {
+    SinkState.Encoded record = state.takeRecord();
+    compactedTopic.remove(record.key()[0]);
+    compactedTopic.put(record.key()[0], record.value());
+  }
+
+  private SinkState restoreState() throws IOException {
+    SinkState restored = new SinkState();
+    for (byte[] value : compactedTopic.values()) {
+      restored.applyRecord(value);
+    }
+    return restored;
+  }
+
+  private static byte[] encodeKey(int index) {
+    return ("a/" + index).getBytes(UTF_8);
+  }
+}
