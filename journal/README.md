@@ -103,3 +103,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Finding stale facts after an election](election-scan.md)
 - [Many small workers and clients](fleet.md)
+
+## Connectors
+
+- [The Kafka sink](kafka-sink.md)

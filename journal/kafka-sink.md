@@ -1,0 +1,52 @@
+# The Kafka sink
+
+## Problem
+
+A sink of 30 lines, run twice with one instance paused for 40 s, left 9,265 of 20,735 keys with an outdated last record. The paused instance
+sent its buffered records after the other had taken over its shards. Notices also repeat after every reconnection, so even one instance
+briefly sets a key back to an older version.
+
+## Fencing
+
+| Option | Result |
+| --- | --- |
+| A transactional id for each shard | Scales with instances, but a split gives keys to a new id, which does not fence the parent's paused producer. |
+| A Kafka Connect source task | Exactly-once needs to resume at any offset, but an outbox only has its cursor. It also adds a Connect cluster. |
+| One transactional id for the topic | Chosen. One producer is the limit of a topic; several prefixes can have several sinks. |
+
+`initTransactions` completes or aborts the previous transaction before it returns (its Javadoc in 4.4.0). The sink reads its state and opens its
+streams only afterwards. It never aborts: after a timeout of `commitTransaction` the outcome is unknown, and an abort is not allowed. So any error
+closes the producer, and the next term reads the outcome from the state topic.
+
+Two instances under a supervisor would fence each other in turns. A consumer group on the state topic's one partition elects one. The election
+carries no safety. All instances use one `consumer_id`, so the new leader's streams replace those of a paused one, which would otherwise keep
+half of the shards for the 30 s of the acknowledgement timeout.
+
+## Repeated notices
+
+| Option | Result |
+| --- | --- |
+| Publish them again | The last record is right in the end, but a consumer sees an older price in between. |
+| The last version of each key, read from the topic | 640 MB for 40 million keys, and a failover reads the whole topic. |
+| The last version of each shard | Wrong at a split. The child repeats its parent's unacknowledged notices, and then both use the same new numbers. |
+| The last version of each slot | Chosen. A slot is in one shard at a time, and its versions only increase. 128 KiB. |
+
+Offset metadata of a consumer group would need no second topic, but holds 4 KiB by default and expires after 7 days. Writing all slots in each
+transaction costs up to 100 KB, so a record has only the changed slots, and every 256th is a checkpoint.
+
+## The current state
+
+Subscribe, scan, consume has a gap in order: the scan returns version 100 of a key, and the subscription then delivers 90 and 100. Holding such
+notices back until the stream has passed the scan deadlocks at the window of 4 MiB. A start version from the node status can come from a deposed
+leader, and then loses a version. So the shard decides: `ScanFactsRequest.subscription` leaves out each version after that subscription's cursor,
+and the sink acknowledges nothing during the scan.
+
+The sink never asks whether there was a recovery. It stores the subscription's ids, and synchronizes whenever they differ. That also covers an
+operator's unsubscribe, and a paused instance that resumes just before its own.
+
+A STALE fact is published with its last commit. After a recovery all facts are STALE, and tombstones would remove every price downstream.
+
+## Partitions
+
+After partitions are added, a key's new records would go to another partition than its old ones, which stay for ever. A tombstone in the old
+partition could be consumed after the new value. The sink therefore keeps the partition count of its first start.
