@@ -28,7 +28,7 @@ abstract class ConnectorCommand implements Callable<Integer> {
         () -> {
           if (stopped.getCount() > 0) {
             thread.interrupt();
-            Uninterruptibles.awaitUninterruptibly(stopped, STOP_TIMEOUT);
+            var _ = Uninterruptibles.awaitUninterruptibly(stopped, STOP_TIMEOUT);
           }
         };
     try (ShutdownAction _ = new ShutdownAction(stopConnector)) {
