@@ -9,8 +9,15 @@ import java.util.List;
 
 /** One Kafka broker with its controller, as a process on loopback. */
 final class KafkaBroker implements AutoCloseable {
-  private static final String CONFIGURATION =
-      """
+  private final PortReservation ports = PortReservation.reserveAny(2);
+  private final JavaProcess.Builder builder;
+  private JavaProcess process;
+
+  KafkaBroker(Path directory) throws IOException {
+    Path file = directory.resolve("kafka.properties");
+    Files.writeString(
+        file,
+        """
       process.roles=broker,controller
       node.id=1
       listeners=PLAINTEXT://127.0.0.1:%1$s,CONTROLLER://127.0.0.1:%2$s
@@ -26,18 +33,8 @@ final class KafkaBroker implements AutoCloseable {
       group.initial.rebalance.delay.ms=0
       group.min.session.timeout.ms=1000
       log.cleaner.enable=false
-      """;
-
-  private final PortReservation ports = PortReservation.reserveAny(2);
-  private final JavaProcess.Builder builder;
-  private JavaProcess process;
-
-  KafkaBroker(Path directory) throws IOException {
-    Path file = directory.resolve("kafka.properties");
-    Files.writeString(
-        file,
-        CONFIGURATION.formatted(
-            ports.getBasePort(), ports.getBasePort() + 1, directory.resolve("kafka")));
+      """
+            .formatted(ports.getBasePort(), ports.getBasePort() + 1, directory.resolve("kafka")));
     builder =
         JavaProcess.builder(KafkaBroker.class.getName(), directory.resolve("kafka.log"))
             .addJvmOptions(List.of("-Xmx1g", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"))
