@@ -108,13 +108,17 @@ final class WorkerHandler implements RoleHandler {
   }
 
   private Worker startWorker(int index) {
+    int slotCount = pool.computeSlotsPerProcess() / pool.countSdkWorkersPerProcess();
     var builder =
         Worker.builder(context.clientOptions())
             .name("bench-worker-" + context.getIndex() + "-" + index)
-            .slots(pool.computeSlotsPerProcess() / pool.countSdkWorkersPerProcess())
-            .threadFactory(Thread.ofVirtual().factory())
+            .slots(slotCount)
             .leaseDuration(Duration.ofMillis(pool.leaseMillis()))
             .listener(this::recordAttempt);
+    if (slotCount > 1) {
+      // Many slots share their wake-ups. A single slot is cheaper on the SDK's platform thread.
+      builder.threadFactory(Thread.ofVirtual().factory());
+    }
     for (FactFunctionModel function : graph.getFunctions()) {
       String name = function.getFamily().name();
       builder.register(
