@@ -37,6 +37,9 @@ final class Dispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
 
+  /** While leases run, a flush of results also ticks, and the timer only bounds their interval. */
+  private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private static final int RELEASE_TIMEOUT_TICK_COUNT = 40;
 
   // The least time between two flushes of results for which no lookup waits.
@@ -61,6 +64,7 @@ final class Dispatcher {
 
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private long flushNanos = System.nanoTime();
+  private long tickNanos = System.nanoTime();
   private long slotFreedNanos = System.nanoTime();
   private int offeredSlotCount;
 
@@ -225,9 +229,12 @@ final class Dispatcher {
   }
 
   private void flushResultsWhenDue() {
-    long delayNanos = flushNanos + MIN_FLUSH_INTERVAL_NANOS - System.nanoTime();
+    long nowNanos = System.nanoTime();
+    long delayNanos = flushNanos + MIN_FLUSH_INTERVAL_NANOS - nowNanos;
     if (delayNanos > 0) {
       cluster.schedule(this::flushResults, delayNanos);
+    } else if (nowNanos - tickNanos >= TICK_INTERVAL.toNanos()) {
+      tick();
     } else {
       flushResults();
     }
@@ -250,13 +257,16 @@ final class Dispatcher {
 
   /** A worker that only waits for outcomes needs no tick before its next heartbeat. */
   private void scheduleTick() {
-    if (isDraining || isSaturated || !leases.awaitsOnlyOutcomes() || slots.getFailure() != null) {
+    if (isDraining || isSaturated || leases.hasUnroutedResults() || slots.getFailure() != null) {
       tickTask.start();
     } else if (leases.isEmpty()) {
       tickTask.stop();
     } else {
       long nowNanos = System.nanoTime();
-      long delayNanos = WorkStream.HEARTBEAT_INTERVAL_NANOS;
+      long delayNanos =
+          leases.getUnfinishedCount() == 0
+              ? WorkStream.HEARTBEAT_INTERVAL_NANOS
+              : tickNanos + MAX_TICK_INTERVAL_NANOS - nowNanos;
       for (WorkStream stream : streams.getStreams()) {
         delayNanos = Math.min(delayNanos, stream.getHeartbeatDelayNanos(nowNanos));
       }
@@ -306,6 +316,7 @@ final class Dispatcher {
       return false;
     }
     long nowNanos = System.nanoTime();
+    tickNanos = nowNanos;
     flushResults();
     slots.checkTimeouts(nowNanos);
     slots.forEachTask(task -> reportStart(task, nowNanos));

@@ -67,9 +67,8 @@ final class HeldLeases {
     return unfinishedCount;
   }
 
-  /** Returns whether every lease has its result on a stream. */
-  boolean awaitsOnlyOutcomes() {
-    return unfinishedCount == 0 && unroutedTasks.isEmpty();
+  boolean hasUnroutedResults() {
+    return !unroutedTasks.isEmpty();
   }
 
   boolean isStopped() {

@@ -12,7 +12,7 @@ final class LeaseWindow {
   private static final long MIN_PREFETCH_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
 
   /** The slots of a small worker together prefetch this much, so that its messages hold batches. */
-  private static final long MIN_WORKER_PREFETCH_NANOS = TimeUnit.MILLISECONDS.toNanos(36);
+  private static final long MIN_WORKER_PREFETCH_NANOS = TimeUnit.MILLISECONDS.toNanos(72);
 
   /** The worker's round trip, the barrier's, and one for their variance. */
   private static final int PREFETCH_ROUND_TRIPS = 3;
