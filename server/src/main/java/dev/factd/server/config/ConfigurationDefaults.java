@@ -74,8 +74,10 @@ public final class ConfigurationDefaults implements IDefaultValueProvider {
   }
 
   private @Nullable String getVariable(String optionName) {
-    return environment.get(
-        "FACTD_" + optionName.substring(2).toUpperCase(Locale.ROOT).replace('-', '_'));
+    String name = "FACTD_" + optionName.substring(2).toUpperCase(Locale.ROOT).replace('-', '_');
+    String value = environment.get(name);
+    // Kubernetes sets FACTD_HTTP_PORT to this form if a service is named factd-http.
+    return value != null && name.endsWith("_PORT") && value.startsWith("tcp://") ? null : value;
   }
 
   private static Properties readFile(CommandSpec command, String file) {

@@ -155,6 +155,15 @@ final class ServerOptionsTest {
   }
 
   @Test
+  void ignoresTheVariableOfAKubernetesService() throws IOException {
+    ServerOptions options =
+        parseOptions(
+            REQUIRED + formatNodes(1) + " --config " + writeFile("http-port=80"),
+            Map.of("FACTD_HTTP_PORT", "tcp://10.0.0.1:8080"));
+    assertThat(options.httpPort).isEqualTo(80);
+  }
+
+  @Test
   void aJoiningNodeIsNotAFounder() {
     ServerOptions options = parseOptions(REQUIRED + "--address [::1]:3:4", Map.of());
     assertThat(options.getOwnNode().getClientAddress()).isEqualTo("[::1]:3");
