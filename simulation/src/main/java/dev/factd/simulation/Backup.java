@@ -56,10 +56,13 @@ final class Backup {
     ClusterLayout original = root.getHeader().getLayout();
     ClusterLayout layout =
         InitialLayout.createRestoredLayout(
-            original,
-            nodeIds.stream().map(ClusterSettings::createNodeInfo).toList(),
-            original.getReplicaCount(),
-            baseVersion);
+                original,
+                nodeIds.stream().map(ClusterSettings::createNodeInfo).toList(),
+                original.getReplicaCount(),
+                baseVersion)
+            .toBuilder()
+            .setIsReplicaCountExplicit(original.getIsReplicaCountExplicit())
+            .build();
     Map<Integer, Disk> disks = new TreeMap<>();
     nodeIds.forEach(nodeId -> disks.put(nodeId, Disk.createRestored(layout)));
     addGroup(
