@@ -24,10 +24,8 @@ and a later check searches it only for the changes since.
 
 ## The leader finds dependents
 
-Only the leader has a reverse index, of 8 bytes a posting: 32 bits of the key's hash and 32 of the fact's. The
-fact table is ordered by those bits, so facts need no ids. Postings are never removed; a candidate is checked,
-and a mostly obsolete index is rebuilt. A new leader scans its shard for stale facts anyway, and builds the
-index in the same pass.
+The first design gave only the leader a reverse index, of 8 bytes a posting, which it built in a scan of its shard. Postings were never
+removed, and a mostly obsolete index was rebuilt. [election-scan.md](election-scan.md) replaces that. The fact table is ordered by the 32 bits of a fact's hash that a posting has, so facts need no ids.
 
 ## Bugs
 

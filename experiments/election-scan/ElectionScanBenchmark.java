@@ -1,21 +1,24 @@
-package dev.factd.core.repair.index;
+package dev.factd.core.index;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.factd.core.api.EventLoop;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.QuoteShard;
 import dev.factd.core.root.EvidenceLoader;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.LongTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Consumer;
+import java.util.Queue;
 import java.util.stream.IntStream;
 
 /**
@@ -30,15 +33,52 @@ public final class ElectionScanBenchmark {
   private final int factCount;
   private final QuoteShard shard;
   private final FactStore store;
+  private final ChangeQueue changes = new ChangeQueue();
+  private final ManualLoop loop = new ManualLoop();
   private final ReplicaIndex index;
   private final PackedClosures packed;
   private final ClosureBuilder builder = new ClosureBuilder();
+
+  /** Runs its tasks and its one timer on request. */
+  private static final class ManualLoop implements EventLoop {
+    final Queue<Runnable> tasks = new ArrayDeque<>();
+    Runnable timer = () -> {};
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      timer = task;
+    }
+
+    @Override
+    public long getNanoTime() {
+      return 0;
+    }
+
+    @Override
+    public long getWallClockMillis() {
+      return 0;
+    }
+
+    /** A change is due at the second tick. */
+    void runUntilIdle() {
+      timer.run();
+      timer.run();
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+    }
+  }
 
   private ElectionScanBenchmark(int factCount) {
     this.factCount = factCount;
     shard = new QuoteShard(factCount);
     store = shard.store;
-    index = new ReplicaIndex(store, 0);
+    index = new ReplicaIndex(store, shard.evidence, changes, loop);
     packed = new PackedClosures(factCount);
   }
 
@@ -46,15 +86,17 @@ public final class ElectionScanBenchmark {
     ElectionScanBenchmark benchmark = new ElectionScanBenchmark(Integer.parseInt(arguments[0]));
     benchmark.loadFacts();
     for (int round = 0; round < ROUND_COUNT; round++) {
-      benchmark.measureChange("one rate", QuoteShard.listHashes("fx_rate", round, 1), true);
-      benchmark.measureChange("one cost", QuoteShard.listHashes("supplier_cost", round, 1), false);
-      benchmark.measureChange(
-          "100,000 costs", QuoteShard.listHashes("supplier_cost", round, 100_000), false);
+      benchmark.measureChange("one rate", QuoteShard.listHashes("fx_rate", round, 1));
+      benchmark.measureChange("one cost", QuoteShard.listHashes("supplier_cost", round, 1));
+      benchmark.measureChange("100,000 costs", QuoteShard.listHashes("supplier_cost", 0, 100_000));
     }
-    benchmark.measureFunctionVersion();
+    benchmark.measureFunctionVersion("unused");
+    benchmark.measureFunctionVersion("quote");
   }
 
   private void loadFacts() {
+    index.start();
+    loop.runUntilIdle();
     double tableMillis = 0;
     double indexMillis = 0;
     double packedMillis = 0;
@@ -79,84 +121,81 @@ public final class ElectionScanBenchmark {
         tableMillis,
         store.getMemorySize().getTotalBytes() / factCount,
         indexMillis,
-        index.getMemoryBytes() / factCount,
+        index.getPostingBytes() / factCount,
         packedMillis,
         packed.getMemoryBytes() / factCount);
+    ReplicaIndex rebuilt = new ReplicaIndex(store, shard.evidence, changes, loop);
+    Runnable timer = loop.timer;
+    rebuilt.start();
+    System.out.printf(
+        Locale.ROOT, "pass after a restart: %.0f ms%n", measureMillis(loop::runUntilIdle));
+    loop.timer = timer;
   }
 
-  private void measureChange(String name, long[] hashes, boolean includesRecordScans) {
+  /** The follower searches first while all dependents are stale, then after their repairs. */
+  private void measureChange(String name, long[] hashes) {
     long revision = EvidenceLoader.changeKeys(shard.evidence, hashes);
+    changes.addRevision(revision, hashes);
     LongSet indexResult = new LongOpenHashSet();
     LongSet packedResult = new LongOpenHashSet();
-    double markMillis = measureMillis(() -> markDependents(revision, hashes));
-    double indexMillis =
-        measureMillis(() -> collectStaleFacts(listCandidates(), indexResult, _ -> {}));
+    double indexMillis = measureMillis(() -> collectStaleFacts(listCandidates(), indexResult));
     double packedMillis =
-        measureMillis(() -> collectStaleFacts(scanPackedClosures(hashes), packedResult, _ -> {}));
+        measureMillis(() -> collectStaleFacts(scanPackedClosures(hashes), packedResult));
     checkEqual(packedResult, indexResult);
-    if (includesRecordScans) {
-      measureRecordScans(indexResult);
-    }
+    double staleSearchMillis = measureMillis(loop::runUntilIdle);
+    checkEqual(new LongOpenHashSet(listCandidates()), indexResult);
 
     List<FactRecord> records = indexResult.longStream().mapToObj(this::recomputeQuote).toList();
     double tableMillis = measureMillis(() -> records.forEach(this::storeRecord));
-    double unmarkMillis =
+    double recommitMillis =
         measureMillis(
             () -> records.forEach(record -> index.onRecommit(record.getHash(), revision)));
+    changes.addRevision(revision, hashes);
+    double repairedSearchMillis = measureMillis(loop::runUntilIdle);
     checkEqual(new LongOpenHashSet(listCandidates()), LongSet.of());
     System.out.printf(
         Locale.ROOT,
-        "%s, %d stale, ms: election with index %.2f, packed %.1f; follower marks %.2f, unmarks %.2f, stores %.2f%n",
+        "%s, %d stale, ms: election with index %.2f, packed %.1f; follower searches stale %.2f,"
+            + " repaired %.2f, unlists %.2f, stores %.2f%n",
         name,
         indexResult.size(),
         indexMillis,
         packedMillis,
-        markMillis,
-        unmarkMillis,
+        staleSearchMillis,
+        repairedSearchMillis,
+        recommitMillis,
         tableMillis);
   }
 
-  /** The steps of StaleFinder's scan, with and without the rebuild of the index. */
-  private void measureRecordScans(LongSet expected) {
-    ClosureIndex rebuilt = new ClosureIndex(factCount);
-    LongSet result = new LongOpenHashSet();
-    Consumer<FactRecord> indexer =
-        record -> rebuilt.indexFact(record.getHash(), null, builder.expandClosure(record));
-    double rebuildMillis =
-        measureMillis(() -> collectStaleFacts(store.getTable().collectAll(), result, indexer));
-    double checkMillis =
-        measureMillis(() -> collectStaleFacts(store.getTable().collectAll(), result, _ -> {}));
-    checkEqual(result, expected);
+  private void measureFunctionVersion(String function) {
+    long[] hashes = {KeyHash.of(KeyHash.FUNCTION, function)};
+    changes.addRevision(EvidenceLoader.changeKeys(shard.evidence, hashes), hashes);
+    double searchMillis = measureMillis(loop::runUntilIdle);
     System.out.printf(
         Locale.ROOT,
-        "record scan, ms: with rebuild %.0f, without %.0f%n",
-        rebuildMillis,
-        checkMillis);
-  }
-
-  private void measureFunctionVersion() {
-    long hash = KeyHash.of(KeyHash.FUNCTION, "quote");
-    long revision = EvidenceLoader.changeKeys(shard.evidence, hash);
-    double markMillis = measureMillis(() -> markDependents(revision, hash));
-    System.out.printf(
-        Locale.ROOT,
-        "function version: follower marks %d facts in %.0f ms, index %d bytes a fact%n",
+        "version of '%s': %d facts in %.2f ms%n",
+        function,
         listCandidates().size(),
-        markMillis,
-        index.getMemoryBytes() / factCount);
+        searchMillis);
   }
 
-  private void markDependents(long revision, long... hashes) {
-    index.onRevision(revision, hashes);
-    while (index.runStep()) {}
-  }
-
+  /** Returns what a new leader checks. */
   private LongList listCandidates() {
     LongList hashes = new LongArrayList();
-    long cursor = 0;
-    do {
-      cursor = index.collectCandidates(cursor, PAGE_SIZE, hashes);
-    } while (cursor != 0);
+    for (long cursor = 0; cursor < LongTable.TAG_LIMIT; ) {
+      cursor = index.collectStaleFacts(cursor, PAGE_SIZE, hashes);
+    }
+    LongList keys = new LongArrayList();
+    index.collectUnsearchedKeys(keys);
+    DependentSearch search = index.createSearch(null);
+    LongList batch = new LongArrayList();
+    for (long key : keys) {
+      search.addKey(key);
+      while (!search.isFinished()) {
+        search.collectBatch(batch);
+        hashes.addAll(batch);
+      }
+    }
     return hashes;
   }
 
@@ -168,7 +207,7 @@ public final class ElectionScanBenchmark {
     return hashes;
   }
 
-  private void collectStaleFacts(LongList hashes, LongSet output, Consumer<FactRecord> visitor) {
+  private void collectStaleFacts(LongList hashes, LongSet output) {
     for (int first = 0; first < hashes.size(); first += PAGE_SIZE) {
       LongList page = hashes.subList(first, Math.min(hashes.size(), first + PAGE_SIZE));
       store.getTable().prefetchAll(page);
@@ -176,7 +215,6 @@ public final class ElectionScanBenchmark {
           page.longStream().mapToObj(hash -> requireNonNull(store.getCopy(hash))).toList();
       store.prefetchVersions(records);
       for (FactRecord record : records) {
-        visitor.accept(record);
         if (!store.isCurrent(record)) {
           output.add(record.getHash());
         }

@@ -1,4 +1,4 @@
-package dev.factd.core.repair.index;
+package dev.factd.core.index;
 
 import dev.factd.core.fact.Closure;
 import dev.factd.core.table.KeyHash;

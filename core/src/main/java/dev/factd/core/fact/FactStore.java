@@ -25,12 +25,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The applied state of one shard replica. The shard loop writes; any thread may read facts. */
 public final class FactStore {
+  /** Receives each change of the stored facts and segments, after it has been made. */
+  public interface Listener {
+    /** A null {@code next} is a delete. */
+    void onFactChange(long hash, @Nullable FactRecord previous, @Nullable FactRecord next);
+
+    /** A commit has replaced one that had the same keys and no stale mark. */
+    void onRecommit(long hash, long validatedRevision);
+
+    /** {@code delta} is 1 for a new segment, and -1 for a dropped one. */
+    void onSegmentChange(long segmentId, Closure segment, int delta);
+  }
+
   private final EvidenceTable evidence;
   private final RecordTable facts;
   private final SegmentStore segments;
   private final Outbox outbox;
   private volatile Dictionary dictionary = Dictionary.EMPTY;
   private volatile long sweptRevision;
+  private @Nullable Listener listener;
 
   // The last applied entry's term, and its ordinal in that term.
   private long entryTerm;
@@ -45,6 +58,11 @@ public final class FactStore {
     this.facts = new RecordTable(factCount);
     this.segments = new SegmentStore(evidence, segmentCount);
     this.outbox = new Outbox(noticeLog);
+  }
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
+    segments.listener = listener;
   }
 
   public RecordTable getTable() {
@@ -179,31 +197,48 @@ public final class FactStore {
   }
 
   void putFact(long hash, byte[] source, int offset, int length) {
-    // A record's segments are stored before it, so most shards skip the reference counts.
-    if (segments.table.getSize() > 0) {
-      releaseSegments(hash);
-      FactRecord record =
-          new FactRecord(hash, Arrays.copyOfRange(source, offset, offset + length), dictionary);
-      addSegmentReferences(record, 1);
+    // A record's segments are stored before it, so most snapshots skip the reference counts.
+    if (listener == null && segments.table.getSize() == 0) {
+      facts.put(hash, source, offset, length);
+    } else {
+      byte[] bytes = Arrays.copyOfRange(source, offset, offset + length);
+      replaceFact(hash, new FactRecord(hash, bytes, dictionary));
     }
+  }
+
+  /** See {@link Listener#onRecommit}. It reads neither record. */
+  void putRecommit(long hash, long validatedRevision, byte[] source, int offset, int length) {
     facts.put(hash, source, offset, length);
+    if (listener != null) {
+      listener.onRecommit(hash, validatedRevision);
+    }
   }
 
   void deleteFact(long hash) {
-    releaseSegments(hash);
-    facts.remove(hash);
+    replaceFact(hash, null);
+  }
+
+  private void replaceFact(long hash, @Nullable FactRecord next) {
+    FactRecord previous = getCopy(hash);
+    if (previous != null && segments.hasReferences()) {
+      addSegmentReferences(previous, -1);
+    }
+    if (next == null) {
+      facts.remove(hash);
+    } else {
+      if (segments.table.getSize() > 0) {
+        addSegmentReferences(next, 1);
+      }
+      facts.put(hash, next.getBytes());
+    }
+    if (listener != null) {
+      listener.onFactChange(hash, previous, next);
+    }
   }
 
   void clearFacts() {
     facts.collectAll().forEach(this::deleteFact);
     dictionary = Dictionary.EMPTY;
-  }
-
-  private void releaseSegments(long hash) {
-    FactRecord previous = segments.hasReferences() ? getCopy(hash) : null;
-    if (previous != null) {
-      addSegmentReferences(previous, -1);
-    }
   }
 
   private void addSegmentReferences(FactRecord record, int delta) {

@@ -26,6 +26,7 @@ public final class SegmentStore {
   }
 
   final RecordTable table;
+  FactStore.@Nullable Listener listener;
   private final EvidenceTable evidence;
   private final Long2IntOpenHashMap referenceCounts = new Long2IntOpenHashMap();
 
@@ -231,16 +232,24 @@ public final class SegmentStore {
       if (!referenceCounts.containsKey(segmentId)) {
         unreferencedIds.add(segmentId);
       }
-      addReferences(new Closure(encoding, 0), 1);
+      recordChange(segmentId, encoding, 1);
     }
     pending.remove(segmentId);
   }
 
   void dropIfUnreferenced(long segmentId) {
     if (unreferencedIds.remove(segmentId)) {
-      addReferences(new Closure(Objects.requireNonNull(table.get(segmentId)), 0), -1);
+      recordChange(segmentId, Objects.requireNonNull(table.get(segmentId)), -1);
       table.remove(segmentId);
       checks.remove(segmentId);
+    }
+  }
+
+  private void recordChange(long segmentId, byte[] encoding, int delta) {
+    Closure segment = new Closure(encoding, 0);
+    addReferences(segment, delta);
+    if (listener != null) {
+      listener.onSegmentChange(segmentId, segment, delta);
     }
   }
 

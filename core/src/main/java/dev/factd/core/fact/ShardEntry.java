@@ -37,6 +37,9 @@ public final class ShardEntry {
   // Since format 3.
   private static final int MARK_UNCONFIRMED = 40;
 
+  // Since format 4.
+  private static final int PUT_RECOMMIT = 42;
+
   private final ByteWriter writer = new ByteWriter();
 
   public void begin(long term, long ordinal) {
@@ -54,6 +57,12 @@ public final class ShardEntry {
 
   public void putFact(long hash, FactRecord record) {
     writer.writeVarint(PUT_FACT).writeLong(hash).writeBytes(record.getBytes());
+  }
+
+  /** See {@link FactStore.Listener#onRecommit}. */
+  public void putRecommit(long hash, FactRecord record) {
+    writer.writeVarint(PUT_RECOMMIT).writeLong(hash).writeVarint(record.getValidatedRevision());
+    writer.writeBytes(record.getBytes());
   }
 
   public void deleteFact(long hash) {
@@ -150,6 +159,12 @@ public final class ShardEntry {
           int length = reader.readInt();
           store.putFact(hash, payload, reader.skip(length), length);
         }
+        case PUT_RECOMMIT -> {
+          long hash = reader.readLong();
+          long validatedRevision = reader.readVarint();
+          int length = reader.readInt();
+          store.putRecommit(hash, validatedRevision, payload, reader.skip(length), length);
+        }
         case DELETE_FACT -> store.deleteFact(reader.readLong());
         case ADD_WORD -> store.addWord(reader.readBytes());
         case ADD_SEGMENT -> store.addSegment(reader.readLong(), reader.readBytes());
@@ -177,8 +192,15 @@ public final class ShardEntry {
   /** Overlaps the cache misses of the leading run of puts, which is most of an entry. */
   private static void prefetchFacts(ByteReader reader, FactStore store) {
     LongArrayList hashes = new LongArrayList();
-    while (reader.hasRemaining() && reader.readInt() == PUT_FACT) {
+    while (reader.hasRemaining()) {
+      int operation = reader.readInt();
+      if (operation != PUT_FACT && operation != PUT_RECOMMIT) {
+        break;
+      }
       hashes.add(reader.readLong());
+      if (operation == PUT_RECOMMIT) {
+        reader.readVarint();
+      }
       reader.skip(reader.readInt());
     }
     store.getTable().prefetchAll(hashes);

@@ -39,7 +39,10 @@ final class WrittenKeys {
             (hash, version) -> isWritten(hash) || isSupersededEntry(hash, version));
   }
 
-  /** Whether the reverse index has every commit that read one of the keys. It has no functions. */
+  /**
+   * Whether the reverse index has every commit that read one of the keys. It lacks the facts
+   * without a run, which depend on their function too.
+   */
   boolean areIndexed() {
     return !areUnknown
         && hashes.longStream().noneMatch(hash -> KeyHash.getKind(hash) == KeyHash.FUNCTION);

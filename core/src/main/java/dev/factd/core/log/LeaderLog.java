@@ -161,6 +161,12 @@ public final class LeaderLog {
     writeRecord(hash, record, notice, true);
   }
 
+  /** Like {@link #writeFact}, for a {@link FactStore.Listener#onRecommit recommit}. */
+  public void writeRecommit(FactRecord record, Notice.Builder notice) {
+    openEntry().putRecommit(record.getHash(), record);
+    addPendingWrite(record.getHash(), record, notice, true);
+  }
+
   /** Replaces the annotations of {@code latest}, which must be stale, and gives it a stale mark. */
   public void writeAnnotations(FactRecord latest, FactAnnotations annotations) {
     long hash = latest.getHash();
@@ -177,6 +183,14 @@ public final class LeaderLog {
     } else {
       openEntry().putFact(hash, record);
     }
+    addPendingWrite(hash, record, notice, changesStatus);
+  }
+
+  private void addPendingWrite(
+      long hash,
+      @Nullable FactRecord record,
+      Notice.@Nullable Builder notice,
+      boolean changesStatus) {
     if (notice != null) {
       notices.addNotice(notice, record);
     }

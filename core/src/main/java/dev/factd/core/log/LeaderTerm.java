@@ -2,6 +2,7 @@ package dev.factd.core.log;
 
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.RecordEncoder;
+import dev.factd.core.index.ReplicaIndex;
 import dev.factd.core.root.EvidenceTable;
 import java.util.SplittableRandom;
 
@@ -16,6 +17,7 @@ public record LeaderTerm(
     TermLoop loop,
     EvidenceTable evidence,
     FactStore store,
+    ReplicaIndex index,
     LeaderLog log,
     RecordEncoder encoder,
     SplittableRandom random) {}

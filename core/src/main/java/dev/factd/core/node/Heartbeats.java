@@ -42,6 +42,10 @@ final class Heartbeats {
         Heartbeat.newBuilder()
             .setIsServing(member.isServing())
             .setIsReady(member.isReady())
+            .setIsIndexing(
+                !member.shards.getReplicas().stream()
+                    .allMatch(
+                        replica -> replica.getIndex().isBuilt() || replica.getStore() == null))
             .setMemory(member.memory.createReport())
             .addAllUnlistedShards(member.replicas.getUnlistedShards())
             .setHealth(member.health.getReport())

@@ -7,6 +7,7 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.index.ChangeQueue;
 import dev.factd.core.inspect.RevisionHistory;
 import dev.factd.core.lookup.LookupHost;
 import dev.factd.core.lookup.LookupService;
@@ -52,6 +53,7 @@ final class Member implements ShardHost, RootListener {
   final LeaderDirectory directory;
   final RootReplica root;
   final RevisionHistory revisions = new RevisionHistory();
+  private final ChangeQueue changes = new ChangeQueue();
   final ShardCalls calls;
   final LookupService lookups;
   final LayoutController controller;
@@ -308,13 +310,15 @@ final class Member implements ShardHost, RootListener {
 
   @Override
   public void onRevision(long revision, long[] changedHashes, long[] writtenHashes) {
+    changes.addRevision(revision, changedHashes);
     shards.runOnLeaders(leader -> leader.getRepairs().onRevision(revision, changedHashes));
     revisions.addRevision(revision, writtenHashes);
   }
 
   @Override
   public void onEvidenceReset() {
-    shards.runOnLeaders(leader -> leader.getRepairs().onEvidenceReset());
+    changes.addRevision(getEvidence().getRevision(), new long[0]);
+    shards.getReplicas().forEach(ShardReplica::onEvidenceReset);
     revisions.clear();
   }
 
@@ -345,6 +349,11 @@ final class Member implements ShardHost, RootListener {
   @Override
   public EvidenceTable getEvidence() {
     return root.getTable();
+  }
+
+  @Override
+  public ChangeQueue getChanges() {
+    return changes;
   }
 
   @Override

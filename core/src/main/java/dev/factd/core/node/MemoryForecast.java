@@ -18,6 +18,8 @@ final class MemoryForecast {
   private static final int SPLIT_SAMPLE_SIZE = 256;
   private static final int EPOCH_GROWTH_BYTES = 30;
   private static final int EPOCH_GROWTH_BYTES_PER_KEY = 7;
+  // A status row, and a slot in the leader's and in the replica's table of stale facts.
+  private static final int STALE_FACT_BYTES = 120;
   private static final long MIN_8_BYTE_VARINT = 1L << 49;
 
   private MemoryForecast() {}
@@ -64,8 +66,8 @@ final class MemoryForecast {
         sampleBytes * store.getTable().getSize() / Math.max(1, sample.size()));
   }
 
-  /** Returns the memory of the reverse index that a leader of the shard builds. */
-  static MemorySize estimateIndex(FactStore store) {
+  /** Returns the memory of the reverse index of a replica. */
+  private static MemorySize estimateIndex(FactStore store) {
     List<FactRecord> sample = sampleFacts(store, COMMIT_SAMPLE_SIZE);
     ClosureBuilder builder = new ClosureBuilder();
     // An entry of a segment is at least about as large as its posting.
@@ -78,7 +80,12 @@ final class MemoryForecast {
         .plus(MemorySize.ofOffHeap(segmentBytes));
   }
 
-  /** Returns the memory of a replica once all its facts have a commit, if it leads. */
+  /** Returns what a replica adds if it leads, and all its facts are stale. */
+  static MemorySize estimateStorm(FactStore store) {
+    return MemorySize.ofOffHeap((long) STALE_FACT_BYTES * store.getTable().getSize());
+  }
+
+  /** Returns the memory of a replica once all its facts have a commit. */
   static MemorySize estimateReplica(FactStore store) {
     return store.getMemorySize().plus(estimateFirstCommits(store)).plus(estimateIndex(store));
   }

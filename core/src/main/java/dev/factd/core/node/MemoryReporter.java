@@ -24,7 +24,7 @@ final class MemoryReporter {
   // The records of one table that one heartbeat interval may visit.
   private static final int COMPACTION_STEP_SIZE = 49_152;
   // The growth after a recovery may take one part in this many of a limit, above the levels that
-  // count expected bytes. So may the indexes after a failover.
+  // count expected bytes. So may a storm of all facts.
   private static final int ALLOWANCE_DIVISOR = 20;
   // Only a later garbage collection frees the memory that a compaction has released.
   private static final int COMPACTION_REPORT_COUNT = 100;
@@ -71,7 +71,7 @@ final class MemoryReporter {
     ClusterLayout layout = member.getLayout();
     MemorySize expectedSize = MemorySize.ZERO;
     MemorySize epochSize = MemorySize.ZERO;
-    MemorySize failoverSize = MemorySize.ZERO;
+    MemorySize stormSize = MemorySize.ZERO;
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       ShardReplica replica = member.shards.getReplica(shard);
       FactStore store = member.getLocalStore(shard);
@@ -79,9 +79,12 @@ final class MemoryReporter {
       if (replica != null && store != null) {
         expectedSize = expectedSize.plus(MemoryForecast.estimateFirstCommits(store));
         epochSize = epochSize.plus(MemoryForecast.estimateEpochGrowth(store));
-        if (replica.getLeadership() == null) {
-          failoverSize = failoverSize.plus(MemoryForecast.estimateIndex(store));
-        } else if (shard < member.getShardCount()) {
+        stormSize =
+            stormSize.plus(
+                MemoryForecast.estimateStorm(store)
+                    .minus(replica.getStaleMemorySize())
+                    .getIncrease());
+        if (replica.getLeadership() != null && shard < member.getShardCount()) {
           addShardSizes(report, shard, store);
         }
       } else if (replica != null
@@ -98,7 +101,7 @@ final class MemoryReporter {
               .setExpectedBytes(
                   MemoryLevel.selectBytes(expectedSize, limit.getKind())
                       + computeReservedBytes(epochSize, limit)
-                      + computeReservedBytes(failoverSize, limit)));
+                      + computeReservedBytes(stormSize, limit)));
     }
     return report.build();
   }

@@ -182,6 +182,7 @@ final class ReplicaManager {
           && preferred != nodeId
           && !Layouts.isMoving(layout.getShards(shard))
           && !layout.getLeavingNodesList().contains(preferred)
+          && !directory.getHeartbeat(preferred).getIsIndexing()
           && directory.getHealthyNanos(preferred) > HEALTHY_BEFORE_TRANSFER_NANOS) {
         replica.transferLeadershipIfIdle(preferred);
       }

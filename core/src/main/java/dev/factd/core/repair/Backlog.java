@@ -26,13 +26,14 @@ import java.util.function.LongSupplier;
 final class Backlog {
   private static final int MIN_LIST_LIMIT = 128;
   private static final int TASKS_PER_LIST = 8;
+  private static final int MAX_EMPTY_TABLE_BYTES = 16 << 10;
 
   private final CauseTable causes;
   private final TaskQueue queue;
   private final InputWatches watches;
   private final LongSupplier windowSize;
   private final StatusRows rows = new StatusRows();
-  private final LongTable rowsByHash = new LongTable(0);
+  private LongTable rowsByHash = new LongTable(0);
   private final Int2ObjectMap<RowList> listsByHead = new Int2ObjectLinkedOpenHashMap<>();
   // The lists that take further rows.
   private final Map<RowList.Key, RowList> listsByKey = new HashMap<>();
@@ -112,6 +113,9 @@ final class Backlog {
     rowsByHash.remove(rows.getHash(row));
     rows.table.freeRow(row);
     addRowCount(list, -1);
+    if (rowsByHash.getSize() == 0 && rowsByHash.getMemoryBytes() > MAX_EMPTY_TABLE_BYTES) {
+      rowsByHash = new LongTable(0);
+    }
   }
 
   /** Makes the row READY. */

@@ -110,13 +110,14 @@ final class CommitWriter {
             .setKeyBytes(record.getKey())
             .setRevision(revision)
             .setIsUnchanged(isUnchanged);
-    term.log().writeFact(task.hash, record, notice);
+    if (!stored.hasStaleMark() && hasSameDependencies(stored, record, commit.inputs())) {
+      term.log().writeRecommit(record, notice);
+    } else {
+      term.log().writeFact(task.hash, record, notice);
+    }
     if (addedSize.getTotalBytes() > 0) {
       Runnable endStep = () -> admission.endStep(addedSize);
       term.log().addCallback(endStep, endStep);
-    }
-    if (!hasSameDependencies(stored, record, commit.inputs())) {
-      index.indexFact(task.hash, builder.expandClosure(stored), closure);
     }
     commitCount++;
     statistics.recordCommit(task.createdNanos, term.loop().getNanoTime());

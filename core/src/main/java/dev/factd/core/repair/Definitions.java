@@ -2,11 +2,9 @@ package dev.factd.core.repair;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.core.api.RequestException;
-import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
-import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.ShardRouter;
 import dev.factd.core.root.RootRecord;
@@ -29,8 +27,6 @@ public final class Definitions {
   private final TaskTable tasks;
   private final StaleFacts staleFacts;
   private final LeaseTable leases;
-  private final DependencyIndex index;
-  private final ClosureBuilder closureBuilder = new ClosureBuilder();
   // Until a barrier completes in this term, this node's evidence table may lack a delete that an
   // earlier leader logged. A redefinition of an absent fact is deferred until then.
   private final LongLinkedOpenHashSet deferredHashes = new LongLinkedOpenHashSet();
@@ -41,14 +37,12 @@ public final class Definitions {
       ShardRouter router,
       TaskTable tasks,
       StaleFacts staleFacts,
-      LeaseTable leases,
-      DependencyIndex index) {
+      LeaseTable leases) {
     this.term = term;
     this.router = router;
     this.tasks = tasks;
     this.staleFacts = staleFacts;
     this.leases = leases;
-    this.index = index;
   }
 
   /** Call after a barrier that started in this term. */
@@ -225,7 +219,6 @@ public final class Definitions {
     Notice.Builder notice =
         Notice.newBuilder().setKeyBytes(record.getKey()).setRevision(revision).setIsDeleted(true);
     replaceFact(record.getHash(), null, notice);
-    index.indexFact(record.getHash(), closureBuilder.expandClosure(record), null);
   }
 
   private static Definition parseDefinition(RootRecord row) {

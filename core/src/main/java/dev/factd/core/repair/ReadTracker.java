@@ -2,13 +2,11 @@ package dev.factd.core.repair;
 
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
-import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Limits;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Writes {@link Task#reads}, indexes their keys, and keeps their segments from being dropped. */
 final class ReadTracker {
@@ -60,24 +58,22 @@ final class ReadTracker {
     }
   }
 
-  /** Like {@link #setReads}, for reads that the fact's record has too, so their postings stay. */
-  void transferReads(Task task, Closure reads) {
+  /** A status row replaces the task. Its postings stay until those of its logged outcome exist. */
+  void releaseReads(Task task) {
+    Closure reads = task.reads;
+    if (!reads.isEmpty()) {
+      countSegments(reads, -1);
+      task.reads = Closure.EMPTY;
+      long hash = task.hash;
+      term.log().addCallback(() -> index.indexReads(hash, reads, Closure.EMPTY), () -> {});
+    }
+  }
+
+  void setReads(Task task, Closure reads) {
+    index.indexReads(task.hash, task.reads, reads);
     countSegments(reads, 1);
     countSegments(task.reads, -1);
     task.reads = reads;
-  }
-
-  private void setReads(Task task, Closure reads) {
-    indexReads(task.hash, task.reads, reads);
-    transferReads(task, reads);
-  }
-
-  void indexReads(long factHash, Closure previous, Closure next) {
-    if (!previous.hasSameHashes(next)) {
-      FactRecord record = term.log().getLatest(factHash);
-      index.indexFact(
-          factHash, omitCommittedKeys(previous, record), omitCommittedKeys(next, record));
-    }
   }
 
   /**
@@ -98,22 +94,6 @@ final class ReadTracker {
       index.addSegment(segmentId, encoding);
     }
     builder.addSegment(segmentId);
-    return builder.takeClosure();
-  }
-
-  private Closure omitCommittedKeys(Closure closure, @Nullable FactRecord record) {
-    if (record == null || !record.isCommitted() || closure.isEmpty()) {
-      return closure;
-    }
-    Closure committed = builder.expandClosure(record);
-    for (int position = 0; position < closure.getEntryCount(); position++) {
-      if (committed.findEntry(closure.getHash(position)) < 0) {
-        builder.addEntry(closure.getHash(position), 0);
-      }
-    }
-    for (int position = 0; position < closure.getSegmentCount(); position++) {
-      builder.addSegment(closure.getSegmentId(position));
-    }
     return builder.takeClosure();
   }
 

@@ -53,7 +53,7 @@ final class SegmentCollector {
         continue;
       }
       Closure segment = new Closure(Objects.requireNonNull(segments.get(segmentId)), 0);
-      index.dropSegment(segmentId, segment);
+      index.dropSegment(segmentId);
       dropCount++;
       for (int position = 0; position < segment.getSegmentCount(); position++) {
         long childId = segment.getSegmentId(position);

@@ -1,6 +1,5 @@
 package dev.factd.core.repair;
 
-import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.memory.HeapBudgets;
@@ -68,6 +67,7 @@ public final class ShardRepairs {
   private long stalledWorkerCount;
   private volatile int staleCount;
   private volatile int functionCount;
+  private volatile long memoryBytes;
 
   public ShardRepairs(LeaderTerm term, RepairHost host, CrashBackoff crashBackoff) {
     this.term = term;
@@ -96,7 +96,7 @@ public final class ShardRepairs {
             term, tasks, subscriber, new InputMerger(term, resolver, tracker), outcomes, window);
     parkedFacts = new ParkedFacts(term, backlog, loader, tasks, waits);
     staleFacts = new StaleFacts(term, causes, workers, tasks, backlog, loader, window, parkedFacts);
-    definitions = new Definitions(term, host, tasks, staleFacts, leases, index);
+    definitions = new Definitions(term, host, tasks, staleFacts, leases);
     StallDetector stalls = new StallDetector(host, leases);
     starvedTasks =
         new StarvedTasks(term, tasks, leases, resolver, host::getShardCount, stalls::isStalled);
@@ -212,20 +212,12 @@ public final class ShardRepairs {
 
     @Override
     public void checkFact(FactRecord record, long suspectHash) {
-      // A scan stands for changes that the finder has not searched for, as that of a function.
+      // A scan stands for changes that the finder has not searched for.
       Task task = tasks.get(record.getHash());
       if (task != null) {
         waits.recordChange(task);
       }
       staleFacts.checkDependent(record, suspectHash);
-    }
-
-    @Override
-    public void indexAttempt(long factHash) {
-      Task task = tasks.get(factHash);
-      if (task != null) {
-        tracker.indexReads(factHash, Closure.EMPTY, task.reads);
-      }
     }
   }
 
@@ -248,6 +240,7 @@ public final class ShardRepairs {
 
   public void tick(long now) {
     finder.tick();
+    index.compact();
     backlog.queueDueLists(now);
     tasks.tick(now);
     if (++tickCount % TICKS_PER_LEASE_CHECK == 0) {
@@ -275,6 +268,7 @@ public final class ShardRepairs {
     }
     staleCount = staleFacts.getCount();
     functionCount = workers.getFunctions().size();
+    memoryBytes = backlog.getMemoryBytes() + index.getMemoryBytes();
   }
 
   /**
@@ -426,6 +420,11 @@ public final class ShardRepairs {
   /** Returns the number of known functions at the last tick. Any thread may call it. */
   public int getFunctionCount() {
     return functionCount;
+  }
+
+  /** Returns the off-heap memory at the last tick. Any thread may call it. */
+  public long getMemoryBytes() {
+    return memoryBytes;
   }
 
   public int getRepairCount() {

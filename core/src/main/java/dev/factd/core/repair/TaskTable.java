@@ -120,7 +120,7 @@ final class TaskTable {
   }
 
   void restoreReads(Task task, RunOutcome outcome, @Nullable List<InputRef> hints) {
-    tracker.transferReads(task, RunOutcomes.getReads(outcome));
+    tracker.setReads(task, RunOutcomes.getReads(outcome));
     task.areReadsIncomplete = outcome.getIsIncomplete();
     if (hints != null) {
       setHints(task, hints);
@@ -155,7 +155,7 @@ final class TaskTable {
 
   /** Ends a task that a status row has replaced. */
   void releaseTask(Task task) {
-    tracker.transferReads(task, Closure.EMPTY);
+    tracker.releaseReads(task);
     remove(task);
   }
 

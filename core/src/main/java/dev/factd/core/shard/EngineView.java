@@ -1,6 +1,7 @@
 package dev.factd.core.shard;
 
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.index.DependentSearch;
 import dev.factd.core.inspect.RepairView;
 import dev.factd.core.inspect.RunReads;
 import dev.factd.core.lookup.RepairEngine;
@@ -103,9 +104,9 @@ final class EngineView implements RepairEngine, RepairView {
 
   @Override
   public IntArrayList findDependentTags(long keyHash) {
-    IntArrayList tags = new IntArrayList();
-    leader.repairs.getIndex().collectDependentTags(keyHash, tags);
-    return tags;
+    DependentSearch search = leader.repairs.getIndex().createSearch();
+    search.addKey(keyHash);
+    return search.collectAllTags();
   }
 
   @Override

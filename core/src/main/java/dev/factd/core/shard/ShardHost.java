@@ -3,6 +3,7 @@ package dev.factd.core.shard;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.index.ChangeQueue;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.notice.ConsumerRegistry;
 import dev.factd.core.repair.worker.CrashBackoff;
@@ -22,6 +23,8 @@ public interface ShardHost {
   NodeConfig getConfig();
 
   EvidenceTable getEvidence();
+
+  ChangeQueue getChanges();
 
   Barrier getBarrier();
 

@@ -79,6 +79,7 @@ public final class ShardLeader implements LeaderLog.Listener {
             loop,
             evidence,
             store,
+            replica.getIndex(),
             log,
             encoder,
             new SplittableRandom(randomSeed + term));

@@ -11,6 +11,7 @@ import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.ShardEntry;
 import dev.factd.core.fact.SplitState;
+import dev.factd.core.index.ReplicaIndex;
 import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.LeaderDirectory;
@@ -49,6 +50,7 @@ public final class ShardReplica implements StateMachine {
   final EventLoop loop;
   private final long randomSeed;
   private volatile FactStore store;
+  private volatile ReplicaIndex index;
   private volatile @Nullable ConsensusGroup group;
   // The Raft term in which this replica leads. It then has at most one role: an importer until a
   // new shard is complete, and otherwise a leader, apart from the moment at which it splits.
@@ -67,6 +69,7 @@ public final class ShardReplica implements StateMachine {
     this.randomSeed = randomSeed;
     this.members = members;
     this.store = new FactStore(host.getEvidence(), host.createNoticeLog(shard));
+    this.index = new ReplicaIndex(store, host.getEvidence(), host.getChanges(), loop);
   }
 
   public void open(ConsensusFactory factory, int preferredLeader) {
@@ -94,6 +97,7 @@ public final class ShardReplica implements StateMachine {
           isCaughtUp = false;
           groupStopper.accept(getGroup());
           onLeaderStop();
+          index.stop();
           store.destroy();
         });
   }
@@ -144,6 +148,22 @@ public final class ShardReplica implements StateMachine {
     return isCaughtUp ? store : null;
   }
 
+  public ReplicaIndex getIndex() {
+    return index;
+  }
+
+  /** The evidence table has new content, in which any key may have changed. */
+  public void onEvidenceReset() {
+    loop.execute(
+        () -> {
+          index.checkAllFacts();
+          ShardLeader current = leader;
+          if (current != null) {
+            current.repairs.onEvidenceReset();
+          }
+        });
+  }
+
   public @Nullable Leadership getLeadership() {
     ShardLeader current = leader;
     ReachedTarget reached = reachedTarget;
@@ -171,11 +191,19 @@ public final class ShardReplica implements StateMachine {
             .build();
   }
 
-  /** Returns the recent memory of the tables, and of the index if this replica leads. */
+  /** Returns the recent memory of the tables, the index and the stale facts. */
   public MemorySize getMemorySize() {
+    return store
+        .getMemorySize()
+        .plus(MemorySize.ofOffHeap(index.getPostingBytes()))
+        .plus(getStaleMemorySize());
+  }
+
+  /** Returns the part of {@link #getMemorySize} that grows with the number of stale facts. */
+  public MemorySize getStaleMemorySize() {
     ShardLeader current = leader;
-    long indexBytes = current == null ? 0 : current.repairs.getIndex().getMemoryBytes();
-    return store.getMemorySize().plus(MemorySize.ofOffHeap(indexBytes));
+    return MemorySize.ofOffHeap(
+        index.getStaleTableBytes() + (current == null ? 0 : current.repairs.getMemoryBytes()));
   }
 
   /** Returns whether there is work. See {@link dev.factd.core.table.RecordTable#compact}. */
@@ -299,6 +327,9 @@ public final class ShardReplica implements StateMachine {
                 ReplicaStatuses.describeReplica(getGroup(), current == null ? null : current.term))
             .setFactCount(store.getTable().getSize())
             .setMemoryBytes(getMemorySize().getTotalBytes())
+            .setIndexBytes(
+                index.getPostingBytes()
+                    + (current == null ? 0 : current.repairs.getIndex().getMemoryBytes()))
             .setOutboxBytes(store.getOutbox().getByteCount())
             .setOutboxQuotaBytes(host.getConfig().outboxQuotaBytes())
             .setLastVersion(store.getOutbox().getLastVersion());
@@ -321,6 +352,7 @@ public final class ShardReplica implements StateMachine {
   @Override
   public void onLeaderStart(long term) {
     leadingTerm = term;
+    index.start();
     startRole();
   }
 
@@ -355,6 +387,7 @@ public final class ShardReplica implements StateMachine {
     leader = null;
     if (stopped != null) {
       stopped.stop();
+      index.setLateListener(null);
     }
     if (importer != null) {
       importer.stop();
@@ -370,6 +403,7 @@ public final class ShardReplica implements StateMachine {
   @Override
   public void onCaughtUp() {
     isCaughtUp = true;
+    index.start();
   }
 
   @Override
@@ -400,7 +434,12 @@ public final class ShardReplica implements StateMachine {
 
   private void replaceStore(FactStore next) {
     onLeaderStop();
+    index.stop();
     store.destroy();
     store = next;
+    index = new ReplicaIndex(next, host.getEvidence(), host.getChanges(), loop);
+    if (isCaughtUp) {
+      index.start();
+    }
   }
 }

@@ -1,115 +1,124 @@
 package dev.factd.core.table;
 
-import static dev.factd.core.table.NativeMemory.ALL;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.lang.foreign.Arena;
-import java.lang.ref.Reference;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An append-only multimap from hashed ints to ints, off the Java heap. An insertion reads no
- * posting, so it waits for no cache miss, and the table grows by splitting one bucket at a time
- * (linear hashing). One thread uses it.
+ * A sorted multiset of non-negative longs, compressed and off the Java heap. A change only appends
+ * to the buffer of one {@link PostingBlock}, so it reads no value. One thread uses an instance. See
+ * journal/election-scan.md.
  */
-@SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 public final class PostingTable {
-  private static final int POSTINGS_PER_BUCKET = 192;
-  // A chunk is aligned to its size. It holds the address of the bucket's previous chunk, or 0, and
-  // then postings.
-  private static final int CHUNK_BYTES = 512;
-  private static final int MAX_CHUNKS_PER_ALLOCATION = 16_384;
+  /** The cursor after the last page. */
+  public static final long END = -1;
 
-  private final Arena arena = Arena.ofAuto();
-  private final LongArrayList freeChunks = new LongArrayList();
-  // By bucket: the address after its last posting, or 0.
-  private final LongArrayList ends = new LongArrayList();
-  private long size;
-  private long memoryBytes;
+  private static final int MAX_BLOCK_SIZE = 2048;
+  private static final int MAX_BUFFERED_COUNT = 192;
+  private static final int MIN_RELEASED_BYTES = 64 << 10;
 
-  public PostingTable(long expectedSize) {
-    ends.size((int) (expectedSize / POSTINGS_PER_BUCKET) + 1);
-  }
+  // Block i has the values from lowerBounds[i] to before the next bound.
+  private final LongArrayList lowerBounds = LongArrayList.of(0);
+  private final List<PostingBlock> blocks = new ArrayList<>();
+  private final LongArrayList values = new LongArrayList();
+  private final LongArrayList words = new LongArrayList();
+  private ChunkPool pool = new ChunkPool();
 
-  public long getSize() {
-    return size;
+  // A compaction moves the blocks out of this pool, in the order of their values.
+  private @Nullable ChunkPool previousPool;
+  private long compactionCursor;
+
+  public PostingTable() {
+    blocks.add(new PostingBlock(pool, values.elements(), 0, 0));
   }
 
   /** Exact on the writer thread, otherwise recent. */
   public long getMemoryBytes() {
-    return memoryBytes;
+    ChunkPool previous = previousPool;
+    return pool.getMemoryBytes() + (previous == null ? 0 : previous.getMemoryBytes());
   }
 
-  public void add(int key, int value) {
-    if (++size > (long) POSTINGS_PER_BUCKET * ends.size()) {
-      splitBucket();
+  public void add(long value) {
+    appendWord(value, value);
+  }
+
+  /** Removes one occurrence of {@code value}, which must have one. */
+  public void remove(long value) {
+    appendWord(value, ~value);
+  }
+
+  /**
+   * Adds the first values in {@code [cursor, last]} to {@code output}, in any order, and with some
+   * that were removed. Returns the next cursor, which stays valid through changes, or {@link #END}.
+   */
+  public long collectPage(long cursor, long last, LongList output) {
+    int index = findBlock(cursor);
+    blocks.get(index).collectRange(cursor, last, output);
+    long next = getUpperBound(index);
+    return next <= last ? next : END;
+  }
+
+  /** Takes one step toward releasing the memory of removed values. Returns false if none is due. */
+  public boolean compact() {
+    if (previousPool == null) {
+      if (pool.getFreeBytes() < Math.max(MIN_RELEASED_BYTES, pool.getMemoryBytes() / 3)) {
+        return false;
+      }
+      previousPool = pool;
+      pool = new ChunkPool();
+      compactionCursor = 0;
     }
-    appendPosting((long) key << 32 | Integer.toUnsignedLong(value));
+    int index = findBlock(compactionCursor);
+    long next = getUpperBound(index);
+    rewriteBlock(index);
+    if (next == END) {
+      previousPool = null;
+    }
+    compactionCursor = next;
+    return true;
   }
 
-  /** Adds the values of {@code key} to {@code output}. */
-  public void collectValues(int key, IntList output) {
-    for (long end = ends.getLong(getBucket(key)); end != 0; end = getPreviousEnd(end)) {
-      for (long address = getChunk(end) + Long.BYTES; address < end; address += Long.BYTES) {
-        long posting = ALL.get(JAVA_LONG, address);
-        if ((int) (posting >>> 32) == key) {
-          output.add((int) posting);
-        }
+  private void appendWord(long value, long word) {
+    int index = findBlock(value);
+    PostingBlock block = blocks.get(index);
+    block.appendWord(word);
+    if (block.getBufferedCount() >= MAX_BUFFERED_COUNT) {
+      rewriteBlock(index);
+    }
+  }
+
+  private int findBlock(long value) {
+    int index = Arrays.binarySearch(lowerBounds.elements(), 0, lowerBounds.size(), value);
+    return index >= 0 ? index : ~index - 1;
+  }
+
+  private long getUpperBound(int index) {
+    return index + 1 < blocks.size() ? lowerBounds.getLong(index + 1) : END;
+  }
+
+  /** Merges the buffer into the values. A small block absorbs the next, and a large one splits. */
+  private void rewriteBlock(int index) {
+    values.clear();
+    blocks.get(index).drainTo(values, words);
+    if (values.size() < MAX_BLOCK_SIZE / 8 && index + 1 < blocks.size()) {
+      lowerBounds.removeLong(index + 1);
+      blocks.remove(index + 1).drainTo(values, words);
+    }
+    int end = values.size();
+    if (end > MAX_BLOCK_SIZE) {
+      // Equal values stay in one block.
+      end /= 2;
+      while (end < values.size() && values.getLong(end) == values.getLong(end - 1)) {
+        end++;
       }
     }
-    Reference.reachabilityFence(arena);
-  }
-
-  private void appendPosting(long posting) {
-    int bucket = getBucket((int) (posting >>> 32));
-    long end = ends.getLong(bucket);
-    if (end % CHUNK_BYTES == 0) {
-      long chunk = takeChunk();
-      ALL.set(JAVA_LONG, chunk, end == 0 ? 0 : getChunk(end));
-      end = chunk + Long.BYTES;
+    blocks.set(index, new PostingBlock(pool, values.elements(), 0, end));
+    if (end < values.size()) {
+      lowerBounds.add(index + 1, values.getLong(end));
+      blocks.add(index + 1, new PostingBlock(pool, values.elements(), end, values.size()));
     }
-    ALL.set(JAVA_LONG, end, posting);
-    ends.set(bucket, end + Long.BYTES);
-    Reference.reachabilityFence(arena);
-  }
-
-  private void splitBucket() {
-    long end = ends.set(ends.size() - Integer.highestOneBit(ends.size()), 0);
-    ends.add(0);
-    for (; end != 0; end = getPreviousEnd(end)) {
-      for (long address = getChunk(end) + Long.BYTES; address < end; address += Long.BYTES) {
-        appendPosting(ALL.get(JAVA_LONG, address));
-      }
-      // Nothing takes the chunk before the loop has read its link.
-      freeChunks.push(getChunk(end));
-    }
-  }
-
-  private int getBucket(int key) {
-    int splitBit = Integer.highestOneBit(ends.size());
-    int bucket = key & (2 * splitBit - 1);
-    return bucket < ends.size() ? bucket : bucket - splitBit;
-  }
-
-  private long takeChunk() {
-    if (freeChunks.isEmpty()) {
-      int count = Math.clamp(ends.size() / 2, 1, MAX_CHUNKS_PER_ALLOCATION);
-      long block = arena.allocate((long) count * CHUNK_BYTES, CHUNK_BYTES).address();
-      memoryBytes += (long) count * CHUNK_BYTES;
-      for (int index = count - 1; index >= 0; index--) {
-        freeChunks.push(block + (long) index * CHUNK_BYTES);
-      }
-    }
-    return freeChunks.popLong();
-  }
-
-  private static long getChunk(long end) {
-    return (end - 1) & -CHUNK_BYTES;
-  }
-
-  private static long getPreviousEnd(long end) {
-    long previousChunk = ALL.get(JAVA_LONG, getChunk(end));
-    return previousChunk == 0 ? 0 : previousChunk + CHUNK_BYTES;
   }
 }

@@ -11,7 +11,8 @@ import java.util.List;
 
 /**
  * Off-heap rows of one size, each an element of a circular, doubly linked list. A list is named by
- * a row that serves as its head. Pages are reused, and never freed. One thread uses an instance.
+ * a row that serves as its head. Pages are freed once no row is in use. One thread uses an
+ * instance.
  */
 public final class RowTable {
   /** No row has this id. */
@@ -29,6 +30,7 @@ public final class RowTable {
   private final List<MemorySegment> pages = new ArrayList<>();
   private int lastRow = NO_ROW;
   private int freeRow = NO_ROW;
+  private int rowCount;
 
   /** {@code rowBytes} includes the links, and is a multiple of 8. */
   public RowTable(int rowBytes) {
@@ -41,17 +43,18 @@ public final class RowTable {
 
   /** Returns a row of zeros, which is the head of an empty list. */
   public int allocateRow() {
+    rowCount++;
     int row = freeRow;
     if (row != NO_ROW) {
       freeRow = getNext(row);
-      for (int offset = FIRST_OFFSET; offset < rowBytes; offset += Long.BYTES) {
-        setLong(row, offset, 0);
-      }
     } else {
       row = ++lastRow;
       if (row >>> PAGE_SHIFT == pages.size()) {
         pages.add(Arena.ofAuto().allocate((long) PAGE_ROW_COUNT * rowBytes, 64));
       }
+    }
+    for (int offset = FIRST_OFFSET; offset < rowBytes; offset += Long.BYTES) {
+      setLong(row, offset, 0);
     }
     linkRows(row, row);
     return row;
@@ -62,6 +65,11 @@ public final class RowTable {
     linkRows(getInt(row, PREVIOUS), getNext(row));
     setInt(row, NEXT, freeRow);
     freeRow = row;
+    if (--rowCount == 0 && pages.size() > 1) {
+      pages.subList(1, pages.size()).clear();
+      lastRow = NO_ROW;
+      freeRow = NO_ROW;
+    }
   }
 
   /** Moves {@code row} from its list to the end of the list of {@code head}. */

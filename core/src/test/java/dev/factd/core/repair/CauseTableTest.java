@@ -20,7 +20,8 @@ class CauseTableTest {
   @SuppressWarnings("NullAway")
   private final CauseTable table =
       new CauseTable(
-          new LeaderTerm(0, 1, loop, null, null, null, null, null), () -> 4L * MAX_LINK_COUNT);
+          new LeaderTerm(0, 1, loop, null, null, null, null, null, null),
+          () -> 4L * MAX_LINK_COUNT);
 
   @Test
   void linksAreBoundedAndEveryKeyIsStillReported() {

@@ -2,38 +2,67 @@ package dev.factd.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 
 class PostingTableTest {
-  @Property(tries = 50, seed = "1")
-  void returnsEveryValueOfAKeyAfterSplits(
-      @ForAll long seed,
-      @ForAll @IntRange(max = 20_000) int expectedSize,
-      @ForAll @IntRange(min = 1, max = 3000) int keyCount) {
+  /** Few value bits give duplicates, and many give offsets that span two words. */
+  @Property(tries = 100, seed = "1")
+  void rangeHasEveryPresentValueAndNoneThatWasNeverAdded(
+      @ForAll long seed, @ForAll @IntRange(min = 4, max = 63) int bitCount) {
     SplittableRandom random = new SplittableRandom(seed);
-    int[] keys = random.ints(keyCount).toArray();
-    PostingTable table = new PostingTable(expectedSize);
-    Map<Integer, List<Integer>> expected = new HashMap<>();
-    for (int count = 0; count < 30_000; count++) {
-      int key = keys[random.nextInt(random.nextInt(keyCount) + 1)];
-      int value = random.nextInt();
-      table.add(key, value);
-      expected.computeIfAbsent(key, _ -> new ArrayList<>()).add(value);
+    PostingTable table = new PostingTable();
+    LongArrayList present = new LongArrayList();
+    LongOpenHashSet added = new LongOpenHashSet();
+    for (int step = 0; step < 40_000; step++) {
+      if (!present.isEmpty() && random.nextInt(40_000) < step) {
+        int index = random.nextInt(present.size());
+        table.remove(present.set(index, present.topLong()));
+        present.popLong();
+      } else {
+        present.add(random.nextLong() >>> -bitCount >>> random.nextInt(3));
+        added.add(present.topLong());
+        table.add(present.topLong());
+      }
+      var _ = table.compact();
+      if (step % 4_000 == 0) {
+        long first = random.nextLong() >>> -bitCount >>> 2;
+        long last = first + (random.nextLong() >>> -bitCount >>> 1);
+        LongOpenHashSet found = new LongOpenHashSet(collectRange(table, first, last));
+        assertThat(present.longStream().filter(value -> value >= first && value <= last))
+            .allMatch(value -> found.contains((long) value));
+        assertThat(found)
+            .allMatch(value -> value >= first && value <= last && added.contains((long) value));
+      }
     }
+  }
 
-    for (int key : keys) {
-      IntArrayList actual = new IntArrayList();
-      table.collectValues(key, actual);
-      assertThat(actual.stream().sorted().toList())
-          .isEqualTo(expected.getOrDefault(key, List.of()).stream().sorted().toList());
+  @Test
+  void compactionReleasesRemovedValues() {
+    long[] values = new SplittableRandom(1).longs(200_000, 0, Long.MAX_VALUE).toArray();
+    PostingTable table = new PostingTable();
+    LongStream.of(values).forEach(table::add);
+    assertThat(table.getMemoryBytes()).isBetween(6L * values.length, 9L * values.length);
+
+    LongStream.of(values).skip(1_000).forEach(table::remove);
+    while (table.compact()) {}
+
+    assertThat(table.getMemoryBytes()).isLessThan(12 * 1_000);
+    assertThat(collectRange(table, 0, Long.MAX_VALUE).longStream().sorted().toArray())
+        .isEqualTo(LongStream.of(values).limit(1_000).sorted().toArray());
+  }
+
+  private static LongArrayList collectRange(PostingTable table, long first, long last) {
+    LongArrayList values = new LongArrayList();
+    for (long cursor = first; cursor != PostingTable.END; ) {
+      cursor = table.collectPage(cursor, last, values);
     }
+    return values;
   }
 }

@@ -242,9 +242,6 @@ class MemoryAdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Withdrawals fragment a table by less than a compaction needs, up to the last level",
-      withExceptions = OpenBugException.class)
   void fullNodeRepairsItsFactsAfterAllHaveFailed() {
     try (TestCluster context = new TestCluster(9)) {
       context.putEvidence("rate", 11);
@@ -262,7 +259,7 @@ class MemoryAdmissionTest {
       context.runFor(15_000);
 
       assertThat(peakUtilization).isLessThan(1);
-      assertBugIsFixed(() -> assertThat(getStaleCount(context)).isZero());
+      assertThat(getStaleCount(context)).isZero();
     }
   }
 

@@ -131,11 +131,12 @@ class MemoryLimitsTest {
       context.startWorker();
       context.runFor(20_000);
 
-      context.cluster.getNode(1).setMemoryModel(_ -> createLimit(420_000, 600_000));
+      // A storm of all facts would take another 360,000 bytes.
+      context.cluster.getNode(1).setMemoryModel(_ -> createLimit(90_000, 600_000));
       context.runFor(500);
 
       assertThatThrownBy(() -> context.putEvidence("fee", 1)).hasMessageContaining("75%");
-      context.cluster.getNode(1).setMemoryModel(_ -> createLimit(420_000, 700_000));
+      context.cluster.getNode(1).setMemoryModel(_ -> createLimit(90_000, 700_000));
       context.runFor(500);
       context.putEvidence("fee", 1);
     }
@@ -150,7 +151,7 @@ class MemoryLimitsTest {
       context.startWorker();
       context.runFor(20_000);
 
-      context.cluster.getNode(1).setMemoryModel(_ -> createLimit(420_000, 700_000));
+      context.cluster.getNode(1).setMemoryModel(_ -> createLimit(335_000, 700_000));
       context.runFor(500);
 
       assertThatThrownBy(() -> context.putEvidence("fee", 1)).hasMessageContaining("75%");
@@ -293,10 +294,9 @@ class MemoryLimitsTest {
     return context.waitFor(worker.sendResult(request.build()));
   }
 
-  /** Only the leader has an index. */
+  /** The leader also indexes the runs of its tasks, until they leave the window. */
   private static long measureIndexBytes(TestCluster context) {
-    return context.getStatus(SHARD_LEADER).getShards(0).getMemoryBytes()
-        - context.getStatus((SHARD_LEADER + 1) % 3).getShards(0).getMemoryBytes();
+    return context.getStatus((SHARD_LEADER + 1) % 3).getShards(0).getIndexBytes();
   }
 
   private static void setUsedPercent(TestCluster context, int percent) {

@@ -2,18 +2,15 @@ package dev.factd.simulation.scenario;
 
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Waits that follow a write to many keys with the same dependents. */
 class SharedKeyWaitTest {
@@ -22,9 +19,6 @@ class SharedKeyWaitTest {
   private static final long TASK_DURATION_NANOS = 2_000_000;
 
   @Test
-  @ExpectedToFail(
-      value = "The search visits every dependent once for each changed key",
-      withExceptions = OpenBugException.class)
   void writeToManySharedKeysDoesNotDelayAnUnrelatedWait() {
     try (TestCluster context = new TestCluster(1)) {
       List<String> rateKeys = IntStream.range(0, RATE_COUNT).mapToObj(i -> "rate/" + i).toList();
@@ -45,7 +39,7 @@ class SharedKeyWaitTest {
       putRates(context, rateKeys, 3);
       RepairProgress progress = waitForUnrelatedWrite(context, 2);
 
-      assertBugIsFixed(() -> assertThat(progress.getIsScanning()).isFalse());
+      assertThat(progress.getIsScanning()).isFalse();
       assertThat(progress.getIsDone()).isTrue();
     }
   }

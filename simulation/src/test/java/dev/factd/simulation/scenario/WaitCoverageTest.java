@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which facts a wait covers, and which facts are listed as the dependents of a key. */
 class WaitCoverageTest {
@@ -370,6 +372,28 @@ class WaitCoverageTest {
       context.putEvidence("rate", 2);
       context.waitUntilValid("basket");
       assertThat(listKeys(context, request.toBuilder())).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitCoversAFactWhoseDependenceIsUnknown(boolean hasElection) {
+    try (TestCluster context = new TestCluster(1)) {
+      failBasketDuringAShortage(context);
+      WideRunMemoryTest.setUsedPercent(context, 50);
+      // No worker has this version, so the fact is STALE, and its last run is all that is known.
+      context.writeChange(setVersion(FUNCTION, 2, false));
+      context.runFor(2_000);
+      if (hasElection) {
+        context.electLeader(TestCluster.SHARD_GROUP, 0);
+      }
+
+      long revision = context.putEvidence("rate", 2).getRevision();
+
+      assertThat(waitForRepairs(context, revision, 1_000)).isEqualTo(ONE_STALE);
+      context.functionVersions.put(FUNCTION, 2);
+      assertThat(waitForRepairs(context, revision, 60_000)).isEqualTo(DONE);
+      assertThat(context.lookupFact(0, "basket").getStatus()).isEqualTo(FACT_STATUS_VALID);
     }
   }
 

@@ -7,7 +7,6 @@ import dev.factd.core.wire.MemoryLimit;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.RepairState;
-import dev.factd.protocol.ShardStatus;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import java.util.ArrayList;
@@ -172,11 +171,9 @@ class WideRunMemoryTest {
     }
   }
 
-  /** Only a leader has an index, and its tables equal those of a follower. */
   private static long getIndexBytes(TestCluster context) {
     context.runFor(200);
-    ShardStatus leader = context.getStatus(TestCluster.SHARD_LEADER).getShards(0);
-    return leader.getMemoryBytes() - context.getStatus(0).getShards(0).getMemoryBytes();
+    return context.getStatus(TestCluster.SHARD_LEADER).getShards(0).getIndexBytes();
   }
 
   static void setUsedPercent(TestCluster context, int percent) {

@@ -1,24 +1,23 @@
 package dev.factd.core.repair.index;
 
 import dev.factd.core.fact.Closure;
+import dev.factd.core.index.ClosureIndex;
+import dev.factd.core.index.DependentSearch;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.table.MemorySize;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import org.jspecify.annotations.Nullable;
 
-/** A leader's {@link ClosureIndex}, and its use of segments. */
+/** What a leader adds to its replica's index: its tasks' runs, and its use of segments. */
 public final class DependencyIndex {
-  // A posting has 8 bytes, and the last chunk of each bucket is partly empty.
-  private static final int POSTING_BYTES = 10;
+  private static final int COMPACTED_BLOCKS_PER_TICK = 8;
 
   private final LeaderTerm term;
   // The segments that this term has logged, or has found in the closure of an input.
   private final LongSet usedSegmentIds = new LongOpenHashSet();
   // The segments whose drop has been logged and may not have applied.
   private final LongSet droppedSegmentIds = new LongOpenHashSet();
-  private volatile ClosureIndex closures = new ClosureIndex(0);
+  private final ClosureIndex runs = new ClosureIndex();
 
   public DependencyIndex(LeaderTerm term) {
     this.term = term;
@@ -26,29 +25,29 @@ public final class DependencyIndex {
 
   /** Returns what the postings of a first commit with {@code closure} add to the index. */
   public static MemorySize estimatePostings(Closure closure) {
-    // The fact's own key and its function get none.
-    int postingCount = Math.max(0, closure.getEntryCount() - 2) + closure.getSegmentCount();
-    return MemorySize.ofOffHeap((long) POSTING_BYTES * postingCount);
+    // The fact's own key gets none.
+    int postingCount = Math.max(0, closure.getEntryCount() - 1) + closure.getSegmentCount();
+    return MemorySize.ofOffHeap((long) ClosureIndex.POSTING_BYTES * postingCount);
   }
 
-  public void indexFact(long hash, @Nullable Closure previous, @Nullable Closure next) {
-    closures.indexFact(hash, previous, next);
+  /** Replaces the reads that the fact's task was last indexed with. */
+  public void indexReads(long hash, Closure previous, Closure next) {
+    runs.updateFact(hash, previous, next);
   }
 
-  public void indexSegment(long segmentId, @Nullable Closure previous, @Nullable Closure next) {
-    closures.indexSegment(segmentId, previous, next);
+  /** See {@link ClosureIndex#compact}. */
+  public void compact() {
+    for (int count = 0; count < COMPACTED_BLOCKS_PER_TICK && runs.compact(); count++) {}
   }
 
-  /** Any thread may call it, and gets a recent value. */
   public long getMemoryBytes() {
-    return closures.getMemoryBytes();
+    return runs.getMemoryBytes();
   }
 
-  /** Logs and indexes a segment that this shard lacks. */
+  /** Logs a segment that this shard lacks. */
   public void addSegment(long segmentId, byte[] encoding) {
     term.log().openEntry().addSegment(segmentId, encoding);
     term.store().getSegments().addPending(segmentId, encoding);
-    indexSegment(segmentId, null, new Closure(encoding, 0));
     usedSegmentIds.add(segmentId);
     droppedSegmentIds.remove(segmentId);
   }
@@ -68,9 +67,8 @@ public final class DependencyIndex {
   }
 
   /** Logs the drop of a segment. Call {@link #onDropsApplied} when it has applied. */
-  public void dropSegment(long segmentId, Closure segment) {
+  public void dropSegment(long segmentId) {
     term.log().openEntry().dropSegment(segmentId);
-    indexSegment(segmentId, segment, null);
     usedSegmentIds.remove(segmentId);
     droppedSegmentIds.add(segmentId);
   }
@@ -79,16 +77,7 @@ public final class DependencyIndex {
     droppedSegmentIds.clear();
   }
 
-  /** Adds the tags of the dependents of {@code keyHash}, and some others, to {@code output}. */
-  public void collectDependentTags(long keyHash, IntArrayList output) {
-    closures.collectDependentTags(keyHash, output);
-  }
-
-  boolean isMostlyObsolete() {
-    return closures.isMostlyObsolete();
-  }
-
-  void clear() {
-    closures = new ClosureIndex(term.store().getTable().getSize());
+  public DependentSearch createSearch() {
+    return term.index().createSearch(runs);
   }
 }

@@ -1,26 +1,24 @@
 package dev.factd.core.repair.index;
 
 import dev.factd.core.api.CoalescedTask;
-import dev.factd.core.fact.Closure;
-import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
-import dev.factd.core.fact.ReadBatch;
-import dev.factd.core.fact.RunOutcomes;
+import dev.factd.core.index.DependentSearch;
+import dev.factd.core.index.ReplicaIndex;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.LongTable;
 import dev.factd.core.table.Pages;
-import dev.factd.core.table.RecordTable;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns evidence changes into repair tasks, in bounded steps. A full scan builds the reverse index
- * and finds what is already stale. Lookups never depend on it: they check closures themselves.
+ * Turns evidence changes into stale facts, in bounded steps. It starts from those that the {@link
+ * ReplicaIndex} has listed. Lookups never depend on it: they check closures themselves.
  */
 public final class StaleFinder {
   // Pseudo-keys that stand for a cause of staleness. Their kind is that of a segment.
@@ -28,9 +26,9 @@ public final class StaleFinder {
   public static final long DEFINITION_KEY = 7;
   public static final long BULK_KEY = 11;
 
-  private static final int STEP_SIZE = 256;
+  private static final int PAGE_SIZE = 256;
   // Far above the leases of one step, so that few dependents start before their inputs are found.
-  private static final int SEARCH_STEP_SIZE = 1024;
+  private static final int STEP_SIZE = 1024;
   // The keys of a larger revision are one cause, and their writes are held only for starved facts.
   private static final int MAX_CAUSES_PER_REVISION = 1024;
 
@@ -46,22 +44,26 @@ public final class StaleFinder {
 
     /** Gives the fact a task if it is stale. */
     void checkFact(FactRecord record, long suspectHash);
-
-    /** Adds what the fact's last unsuccessful run depends on, if it has one, to the new index. */
-    void indexAttempt(long factHash);
   }
 
   /** A revision whose dependents are being checked. */
-  private static final class Job {
+  private final class Job {
     final long revision;
     final LongList changedHashes;
-    final IntArrayList candidateTags = new IntArrayList();
+    final DependentSearch search = index.createSearch();
     int nextChange;
-    long cause;
+    long cause = UNKNOWN_KEY;
+
+    /** The facts that the search has visited were checked at this revision or a later one. */
+    long visitedRevision;
 
     Job(long revision, LongList changedHashes) {
       this.revision = revision;
       this.changedHashes = changedHashes;
+    }
+
+    boolean isFinished() {
+      return search.isFinished() && nextChange == changedHashes.size();
     }
 
     boolean hasUnstartedFactChange() {
@@ -72,89 +74,87 @@ public final class StaleFinder {
     }
   }
 
-  /** The tables that a scan reads, in order. */
-  private enum ScanPhase {
-    ROOT_ROWS,
-    SEGMENTS,
-    FACTS,
-    DONE
-  }
-
   private final LeaderTerm term;
   private final DependencyIndex index;
   private final Listener listener;
   private final CoalescedTask step;
-  private final ClosureBuilder closureBuilder = new ClosureBuilder();
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
   private final LongArrayList hashes = new LongArrayList();
   // A key has at most one search that has not started and one that has, which bounds the jobs.
   private final LongSet unstartedKeys = new LongOpenHashSet();
   private final LongSet startedKeys = new LongOpenHashSet();
-  private RecentChangeScan recentChangeScan;
-  private ScanPhase scanPhase = ScanPhase.DONE;
-  private long scanCursor;
+  private @Nullable Job lateJob;
+
+  // The next tags of the root log's unswept definitions, and of the replica's stale facts.
+  private long rootRowCursor;
+  private long staleCursor;
+
   private long receivedRevision;
-  private int scanGeneration;
-  private boolean isAwaitingLog;
+
+  /** The index has the keys of every commit that was validated before this revision. */
+  private long indexedRevision;
 
   public StaleFinder(LeaderTerm term, DependencyIndex index, Listener listener) {
     this.term = term;
     this.index = index;
     this.listener = listener;
     this.step = new CoalescedTask(term.loop(), this::runStep);
-    this.recentChangeScan = createRecentChangeScan();
   }
 
-  private RecentChangeScan createRecentChangeScan() {
-    return new RecentChangeScan(term, record -> listener.checkFact(record, UNKNOWN_KEY));
-  }
-
-  /** Whether the index is incomplete. */
+  /** Whether some facts that were stale at the start of the term have not been passed on. */
   public boolean isScanning() {
-    return scanPhase != ScanPhase.DONE;
+    return rootRowCursor < LongTable.TAG_LIMIT
+        || staleCursor < LongTable.TAG_LIMIT
+        || getProcessedRevision() < 0;
   }
 
   /** Unless {@link #isScanning}, the listener has every fact that is stale at this revision. */
   public long getProcessedRevision() {
-    return jobs.stream().mapToLong(job -> job.revision - 1).min().orElse(receivedRevision);
+    long revision = indexedRevision;
+    for (Job job : jobs) {
+      revision = Math.min(revision, job.revision - 1);
+    }
+    return revision;
   }
 
   /** Whether the listener has received each delete and redefinition up to {@code revision}. */
   public boolean hasPassedRootRows(long revision) {
-    return scanPhase != ScanPhase.ROOT_ROWS
+    return rootRowCursor == LongTable.TAG_LIMIT
         && receivedRevision >= revision
         && jobs.stream().noneMatch(job -> job.revision <= revision && job.hasUnstartedFactChange());
   }
 
-  /** Rebuilds the index, and checks every fact at or after the table's present revision. */
+  /** Call at the start of the term, and after {@link ReplicaIndex#checkAllFacts}. */
   public void startScan() {
     listener.onFunctionChange();
-    receivedRevision = Math.max(receivedRevision, term.evidence().getRevision());
-    index.clear();
-    recentChangeScan = createRecentChangeScan();
-    scanPhase = ScanPhase.ROOT_ROWS;
-    scanCursor = 0;
-    // Pending facts and segments may reach their tables behind the cursor.
-    isAwaitingLog = true;
-    int generation = ++scanGeneration;
-    term.log()
-        .afterApplied(
-            () -> {
-              isAwaitingLog &= generation != scanGeneration;
-              queueStep();
-            },
-            () -> {});
+    term.index().setLateListener(this::addLateHash);
+    rootRowCursor = 0;
+    staleCursor = 0;
+    LongSet keys = new LongLinkedOpenHashSet();
+    long revision = term.index().collectUnsearchedKeys(keys);
+    // Each of these searches may stand for earlier changes of its key too.
+    addJob(0, keys.toLongArray());
+    recordRevision(revision);
+    queueStep();
   }
 
   public void tick() {
     queueStep();
-    if (scanPhase == ScanPhase.DONE && index.isMostlyObsolete()) {
-      startScan();
-    }
   }
 
   public void onRevision(long revision, long[] changedHashes) {
+    recordRevision(revision);
+    if (addJob(revision, changedHashes)) {
+      runJobs();
+    }
+  }
+
+  private void recordRevision(long revision) {
     receivedRevision = Math.max(receivedRevision, revision);
+    term.log().addCallback(() -> indexedRevision = Math.max(indexedRevision, revision), () -> {});
+  }
+
+  private boolean addJob(long revision, long[] changedHashes) {
     LongList newHashes = new LongArrayList(changedHashes.length);
     for (long hash : changedHashes) {
       if (unstartedKeys.add(hash)) {
@@ -163,35 +163,58 @@ public final class StaleFinder {
     }
     if (!newHashes.isEmpty()) {
       jobs.addFirst(new Job(revision, newHashes));
-      runJobs();
     }
+    return !newHashes.isEmpty();
+  }
+
+  /** See {@link ReplicaIndex#setLateListener}. An entry is applying, so the check must wait. */
+  private void addLateHash(long hash) {
+    if (lateJob == null || lateJob.isFinished()) {
+      lateJob = new Job(indexedRevision + 1, LongList.of());
+      jobs.addFirst(lateJob);
+    }
+    if (KeyHash.getKind(hash) == KeyHash.SEGMENT) {
+      lateJob.search.forgetVisits();
+      lateJob.search.addKey(hash);
+    } else {
+      lateJob.search.addFact(hash);
+    }
+    queueStep();
   }
 
   private void queueStep() {
     // A step may log deletes and redefinitions.
-    if ((!jobs.isEmpty() || canScan()) && !term.log().isFull()) {
+    if (!term.log().isFull()
+        && (!jobs.isEmpty()
+            || rootRowCursor < LongTable.TAG_LIMIT
+            || staleCursor < term.index().getCheckedCursor())) {
       step.queueRun();
     }
   }
 
-  private boolean canScan() {
-    return scanPhase != ScanPhase.DONE && !isAwaitingLog;
-  }
-
   private void runStep() {
-    if (canScan()) {
-      scanPage();
+    LongArrayList page = new LongArrayList();
+    if (rootRowCursor < LongTable.TAG_LIMIT) {
+      long pageEnd = term.evidence().collectPage(KeyHash.FACT, rootRowCursor, PAGE_SIZE, page);
+      long cursor = Pages.visitPage(page, pageEnd, this::scanRootRow);
+      rootRowCursor = cursor == 0 ? LongTable.TAG_LIMIT : cursor;
+    } else if (staleCursor < LongTable.TAG_LIMIT) {
+      staleCursor = term.index().collectStaleFacts(staleCursor, PAGE_SIZE, page);
+      checkFacts(page, UNKNOWN_KEY);
     }
     runJobs();
   }
 
   /** Jobs take turns, so a small change is not queued behind a storm. */
   private void runJobs() {
-    for (int budget = SEARCH_STEP_SIZE; budget > 0 && !jobs.isEmpty(); ) {
+    for (int budget = STEP_SIZE; budget > 0 && !jobs.isEmpty(); ) {
       Job job = jobs.remove();
-      for (; budget > 0 && !isFinished(job); budget--) {
-        if (!job.candidateTags.isEmpty()) {
-          budget -= checkCandidates(job) - 1;
+      for (; budget > 0 && !job.isFinished(); budget--) {
+        if (!job.search.isFinished()) {
+          job.search.collectBatch(hashes);
+          budget -= hashes.size();
+          hashes.removeIf(hash -> listener.recheckTask(hash, job.cause));
+          checkFacts(hashes, job.cause);
         } else if (startedKeys.add(job.changedHashes.getLong(job.nextChange))) {
           long keyHash = job.changedHashes.getLong(job.nextChange++);
           beginChange(job, keyHash);
@@ -203,92 +226,35 @@ public final class StaleFinder {
           budget--;
           break;
         }
-        if (job.candidateTags.isEmpty()) {
+        if (job.search.isFinished() && job.nextChange > 0) {
           startedKeys.remove(job.changedHashes.getLong(job.nextChange - 1));
         }
       }
-      if (!isFinished(job)) {
+      if (!job.isFinished()) {
         jobs.add(job);
       }
     }
     queueStep();
   }
 
-  /** Checks a few candidates of the job's present change, and returns how many. */
-  private int checkCandidates(Job job) {
-    RecordTable facts = term.store().getTable();
-    int count = Math.min(ReadBatch.CAPACITY, job.candidateTags.size());
-    for (int tag :
-        job.candidateTags
-            .subList(job.candidateTags.size() - count, job.candidateTags.size())
-            .toIntArray()) {
-      facts.prefetchSlot((long) tag << 32);
-    }
-    hashes.clear();
-    for (int remaining = count; remaining > 0; remaining--) {
-      facts.collectByTag(job.candidateTags.popInt(), hashes);
-    }
-    hashes.removeIf(hash -> listener.recheckTask(hash, job.cause));
-    term.log().getAllLatest(hashes).forEach(record -> listener.checkFact(record, job.cause));
-    return count;
-  }
-
-  private static boolean isFinished(Job job) {
-    return job.candidateTags.isEmpty() && job.nextChange == job.changedHashes.size();
+  private void checkFacts(LongList factHashes, long suspectHash) {
+    term.log().getAllLatest(factHashes).forEach(record -> listener.checkFact(record, suspectHash));
   }
 
   private void beginChange(Job job, long keyHash) {
     unstartedKeys.remove(keyHash);
     job.cause = job.changedHashes.size() <= MAX_CAUSES_PER_REVISION ? keyHash : BULK_KEY;
     if (KeyHash.getKind(keyHash) == KeyHash.FUNCTION) {
-      startScan();
-      return;
-    }
-    if (KeyHash.getKind(keyHash) == KeyHash.FACT) {
+      listener.onFunctionChange();
+    } else if (KeyHash.getKind(keyHash) == KeyHash.FACT) {
       listener.onDefinitionChange(keyHash);
-      FactRecord record = term.log().getLatest(keyHash);
-      if (record != null && !listener.recheckTask(keyHash, job.cause)) {
-        listener.checkFact(record, job.cause);
-      }
     }
-    index.collectDependentTags(keyHash, job.candidateTags);
-  }
-
-  private void scanPage() {
-    LongArrayList page = new LongArrayList();
-    switch (scanPhase) {
-      case ROOT_ROWS -> {
-        long pageEnd = term.evidence().collectPage(KeyHash.FACT, scanCursor, STEP_SIZE, page);
-        scanCursor = Pages.visitPage(page, pageEnd, this::scanRootRow);
-      }
-      case SEGMENTS -> {
-        RecordTable segments = term.store().getSegments().getTable();
-        scanCursor = segments.collectPage(scanCursor, STEP_SIZE / 8, page);
-        for (long segmentId : page) {
-          byte[] encoding = segments.get(segmentId);
-          index.indexSegment(segmentId, null, encoding == null ? null : new Closure(encoding, 0));
-        }
-      }
-      case FACTS -> {
-        recentChangeScan.scanPage(scanCursor);
-        if (recentChangeScan.isInFirstPass()) {
-          return;
-        }
-        scanCursor = term.store().getTable().collectPage(scanCursor, STEP_SIZE / 4, page);
-        List<FactRecord> records = term.log().getAllLatest(page);
-        term.store().prefetchVersions(records);
-        records.forEach(this::scanFact);
-      }
-      case DONE -> throw new IllegalStateException("no scan is running");
+    // The keys of a revision often share their dependents, but this key may have changed again.
+    if (term.evidence().getVersion(keyHash) > job.visitedRevision) {
+      job.visitedRevision = term.evidence().getRevision();
+      job.search.forgetVisits();
     }
-    if (scanCursor == 0) {
-      scanPhase =
-          switch (scanPhase) {
-            case ROOT_ROWS -> ScanPhase.SEGMENTS;
-            case SEGMENTS -> ScanPhase.FACTS;
-            case FACTS, DONE -> ScanPhase.DONE;
-          };
-    }
+    job.search.addKey(keyHash);
   }
 
   /** Returns the bytes that it logged. A redefinition logs the whole record, with its value. */
@@ -296,14 +262,5 @@ public final class StaleFinder {
     long previousBytes = term.log().getUnappliedBytes();
     listener.onDefinitionChange(factHash);
     return (int) (term.log().getUnappliedBytes() - previousBytes);
-  }
-
-  private void scanFact(FactRecord record) {
-    index.indexFact(record.getHash(), null, closureBuilder.expandClosure(record));
-    if (record.hasStaleMark()) {
-      index.indexFact(record.getHash(), null, RunOutcomes.getReads(RunOutcomes.getOutcome(record)));
-    }
-    listener.checkFact(record, UNKNOWN_KEY);
-    listener.indexAttempt(record.getHash());
   }
 }

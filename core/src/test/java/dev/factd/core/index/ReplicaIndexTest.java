@@ -1,19 +1,21 @@
-package dev.factd.core.repair.index;
+package dev.factd.core.index;
 
 import static dev.factd.core.root.TestEvidence.changeKey;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.factd.core.fact.Closure;
+import dev.factd.core.api.EventLoop;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.Dictionary;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.RecordEncoder;
+import dev.factd.core.fact.ShardEntry;
 import dev.factd.core.fact.TestNoticeLog;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.LongTable;
 import dev.factd.protocol.Definition;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -23,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -31,66 +34,100 @@ class ReplicaIndexTest {
   private static final int EVIDENCE_COUNT = 40;
 
   @Property(tries = 100, seed = "1")
-  void candidatesCoverTheStaleFactsWhateverTheDelays(@ForAll long seed) {
+  void newLeaderFindsEveryStaleFactWhateverTheDelays(@ForAll long seed) {
     Follower follower = new Follower(seed);
-    for (int step = 0; step < 5_000; step++) {
+    for (int step = 1; step <= 6_000; step++) {
       follower.runRandomAction();
-      if (step % 100 == 0) {
-        follower.completeMarks();
-        LongSet candidates = follower.collectCandidates();
+      if (step % 300 == 0) {
+        follower.completePass();
+        LongSet candidates = follower.listIndexedStaleFacts();
+        follower.index.collectUnsearchedKeys(follower.keys);
+        candidates.addAll(follower.searchKeys());
         assertThat(follower.listStaleFacts()).allMatch(hash -> candidates.contains((long) hash));
       }
     }
 
-    follower.completeMarks();
-    for (int step = 0; step < 40; step++) {
-      follower.index.pruneCandidates();
+    for (int step = 0; step < 1_000; step++) {
+      Follower.runNext(follower.timers);
+      follower.completePass();
+      Follower.runNext(follower.tasks);
     }
-    assertThat(follower.listStaleFacts()).hasSameElementsAs(follower.collectCandidates());
+    assertThat(follower.listStaleFacts()).hasSameElementsAs(follower.listIndexedStaleFacts());
   }
 
   /** A replica that gets its log entries and its revisions with independent delays. */
-  private static final class Follower {
+  private static final class Follower implements EventLoop {
     final EvidenceTable evidence = new EvidenceTable();
     final FactStore store = new FactStore(evidence, new TestNoticeLog());
-    final ReplicaIndex index = new ReplicaIndex(store, 0);
+    final ChangeQueue changes = new ChangeQueue();
+    final ReplicaIndex index = new ReplicaIndex(store, evidence, changes, this);
     final RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, null);
     final ClosureBuilder builder = new ClosureBuilder();
+    final LongList keys = new LongArrayList();
     final Queue<Runnable> logEntries = new ArrayDeque<>();
     final Queue<Runnable> revisions = new ArrayDeque<>();
+    final Queue<Runnable> tasks = new ArrayDeque<>();
+    final Queue<Runnable> timers = new ArrayDeque<>();
     final SplittableRandom random;
+    long ordinal;
 
     Follower(long seed) {
       random = new SplittableRandom(seed);
     }
 
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      timers.add(task);
+    }
+
+    @Override
+    public long getNanoTime() {
+      return 0;
+    }
+
+    @Override
+    public long getWallClockMillis() {
+      return 0;
+    }
+
     void runRandomAction() {
       int draw = random.nextInt(1000);
-      if (draw < 300) {
+      if (draw < 400) {
         logCommit(random.nextInt(FACT_COUNT));
-      } else if (draw < 620) {
+      } else if (draw < 815) {
         runNext(logEntries);
-      } else if (draw < 700) {
+      } else if (draw < 850) {
         runNext(revisions);
-      } else if (draw < 740) {
+      } else if (draw < 865) {
         writeKey(drawHash(KeyHash.EVIDENCE, EVIDENCE_COUNT));
-      } else if (draw < 760) {
+      } else if (draw < 875) {
         writeKey(drawHash(KeyHash.FACT, FACT_COUNT));
-      } else if (draw < 761) {
+      } else if (draw < 876) {
         writeKey(drawHash(KeyHash.FUNCTION, 3));
-      } else if (draw < 770) {
-        logDelete(drawHash(KeyHash.FACT, FACT_COUNT));
-      } else if (draw < 780) {
-        index.startRebuild();
+      } else if (draw < 885) {
+        long hash = drawHash(KeyHash.FACT, FACT_COUNT);
+        logEntry(entry -> entry.deleteFact(hash));
+      } else if (draw < 886) {
+        index.checkAllFacts();
+      } else if (draw < 890) {
+        index.start();
+      } else if (draw < 950) {
+        runNext(timers);
       } else {
-        var _ = index.runStep();
+        runNext(tasks);
       }
     }
 
-    void completeMarks() {
-      while (!revisions.isEmpty() || !index.isComplete()) {
+    void completePass() {
+      index.start();
+      while (!revisions.isEmpty() || index.getCheckedCursor() < LongTable.TAG_LIMIT) {
         runNext(revisions);
-        var _ = index.runStep();
+        runNext(tasks);
       }
     }
 
@@ -100,27 +137,40 @@ class ReplicaIndexTest {
       return hashes;
     }
 
-    LongSet collectCandidates() {
-      LongList candidates = new LongArrayList();
-      long cursor = 0;
-      do {
-        cursor = index.collectCandidates(cursor, 64, candidates);
-      } while (cursor != 0);
-      return new LongOpenHashSet(candidates);
+    LongSet listIndexedStaleFacts() {
+      LongList hashes = new LongArrayList();
+      for (long cursor = 0; cursor < LongTable.TAG_LIMIT; ) {
+        cursor = index.collectStaleFacts(cursor, 64, hashes);
+      }
+      return new LongOpenHashSet(hashes);
+    }
+
+    LongList searchKeys() {
+      DependentSearch search = index.createSearch(null);
+      keys.forEach(search::addKey);
+      keys.clear();
+      LongList hashes = new LongArrayList();
+      LongList batch = new LongArrayList();
+      while (!search.isFinished()) {
+        search.collectBatch(batch);
+        hashes.addAll(batch);
+      }
+      return hashes;
     }
 
     private void writeKey(long hash) {
       changeKey(evidence, hash);
       long revision = evidence.getRevision();
-      revisions.add(() -> index.onRevision(revision, new long[] {hash}));
+      revisions.add(() -> changes.addRevision(revision, new long[] {hash}));
     }
 
-    private void logDelete(long hash) {
+    private void logEntry(Consumer<ShardEntry> operation) {
       logEntries.add(
           () -> {
-            FactRecord previous = store.getCopy(hash);
-            store.getTable().remove(hash);
-            index.onFactChange(hash, previous, null);
+            ShardEntry entry = new ShardEntry();
+            entry.begin(1, ++ordinal);
+            operation.accept(entry);
+            ShardEntry.apply(entry.takeBytes(), 1, store);
           });
     }
 
@@ -132,7 +182,7 @@ class ReplicaIndexTest {
       readKey(hash);
       readKey(getHash(KeyHash.FACT, fact / 2));
       readKey(getHash(KeyHash.FUNCTION, fact % 3));
-      readKey(getHash(KeyHash.EVIDENCE, fact % EVIDENCE_COUNT));
+      readKey(getHash(KeyHash.EVIDENCE, (fact + random.nextInt(5) / 4) % EVIDENCE_COUNT));
       FactRecord record =
           encoder.commit(
               encoder.create(hash, Definition.getDefaultInstance(), 0),
@@ -146,29 +196,24 @@ class ReplicaIndexTest {
                   ByteString.EMPTY,
                   builder.takeClosure(),
                   List.of()));
-      logEntries.add(() -> applyCommit(record));
+      logEntry(entry -> putCommit(entry, record));
     }
 
     private long logSegment() {
       readKey(drawHash(KeyHash.EVIDENCE, EVIDENCE_COUNT));
       byte[] encoding = builder.takeBytes();
       long segmentId = KeyHash.of(KeyHash.SEGMENT, encoding);
-      logEntries.add(
-          () -> {
-            store.getSegments().getTable().put(segmentId, encoding);
-            index.onSegmentChange(segmentId, null, new Closure(encoding, 0));
-          });
+      logEntry(entry -> entry.addSegment(segmentId, encoding));
       return segmentId;
     }
 
-    private void applyCommit(FactRecord record) {
+    private void putCommit(ShardEntry entry, FactRecord record) {
       FactRecord previous = store.getCopy(record.getHash());
-      store.getTable().put(record.getHash(), record.getBytes());
       if (previous != null
           && builder.expandClosure(previous).hasSameHashes(builder.expandClosure(record))) {
-        index.onRecommit(record.getHash(), record.getValidatedRevision());
+        entry.putRecommit(record.getHash(), record);
       } else {
-        index.onFactChange(record.getHash(), previous, record);
+        entry.putFact(record.getHash(), record);
       }
     }
 

@@ -1,0 +1,151 @@
+package dev.factd.core.index;
+
+import static dev.factd.core.index.ClosureIndex.OWNER_MASK;
+
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.PostingTable;
+import dev.factd.core.table.RecordTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists the stored facts that may depend on a key, in batches. It misses no fact whose closure has
+ * the key from the start of the search to its end. The caller checks each fact.
+ */
+public final class DependentSearch {
+  /** The cache misses of a batch overlap. */
+  public static final int BATCH_SIZE = 64;
+
+  private final RecordTable facts;
+  private final ClosureIndex stored;
+  private final @Nullable ClosureIndex unlogged;
+
+  // The first and the last posting of each range that is still to be read.
+  private final LongArrayList ranges = new LongArrayList();
+  private final LongArrayList postings = new LongArrayList();
+  private LongSet visitedPrefixes = LongSet.of();
+  private LongSet unloggedOwners = LongSet.of();
+
+  DependentSearch(RecordTable facts, ClosureIndex stored, @Nullable ClosureIndex unlogged) {
+    this.facts = facts;
+    this.stored = stored;
+    this.unlogged = unlogged;
+  }
+
+  public boolean isFinished() {
+    return ranges.isEmpty() && postings.isEmpty();
+  }
+
+  void clear() {
+    ranges.clear();
+    postings.clear();
+    forgetVisits();
+  }
+
+  /** Until this call, further keys skip the groups and unlogged runs that earlier keys reached. */
+  public void forgetVisits() {
+    visitedPrefixes = LongSet.of();
+    unloggedOwners = LongSet.of();
+  }
+
+  /** Adds the dependents of a key or a segment. A fact depends on its own key. */
+  public void addKey(long hash) {
+    if (KeyHash.getKind(hash) == KeyHash.FACT) {
+      addFact(hash);
+    }
+    long prefix = ClosureIndex.getPrefix(hash);
+    addRange(prefix, prefix | OWNER_MASK);
+  }
+
+  /** Adds one fact, without its dependents. */
+  public void addFact(long hash) {
+    postings.add(hash >>> 32);
+  }
+
+  /** Groups and unlogged runs are few and short-lived, so they are read at once. */
+  private void addRange(long first, long last) {
+    LongArrayList owners = new LongArrayList();
+    int index = ranges.size();
+    pushRange(first, last);
+    for (; index < ranges.size(); index += 2) {
+      owners.clear();
+      collectRange(stored.groupPostings, index, owners);
+      if (unlogged != null) {
+        collectRange(unlogged.groupPostings, index, owners);
+        addUnloggedOwners(unlogged, index);
+      }
+      for (int position = 0; position < owners.size(); position++) {
+        long prefix = ClosureIndex.getPrefix(owners.getLong(position) << 32);
+        visitedPrefixes = visitedPrefixes.isEmpty() ? new LongOpenHashSet() : visitedPrefixes;
+        if (visitedPrefixes.add(prefix)) {
+          pushRange(prefix, prefix | OWNER_MASK);
+        }
+      }
+    }
+  }
+
+  private void addUnloggedOwners(ClosureIndex index, int rangeIndex) {
+    LongArrayList found = new LongArrayList();
+    collectRange(index.factPostings, rangeIndex, found);
+    for (int position = 0; position < found.size(); position++) {
+      unloggedOwners = unloggedOwners.isEmpty() ? new LongOpenHashSet() : unloggedOwners;
+      if (unloggedOwners.add(found.getLong(position) & OWNER_MASK)) {
+        postings.add(found.getLong(position));
+      }
+    }
+  }
+
+  private void pushRange(long first, long last) {
+    ranges.add(first);
+    ranges.add(last);
+  }
+
+  private void collectRange(PostingTable table, int rangeIndex, LongList output) {
+    for (long cursor = ranges.getLong(rangeIndex); cursor != PostingTable.END; ) {
+      cursor = table.collectPage(cursor, ranges.getLong(rangeIndex + 1), output);
+    }
+  }
+
+  private void readPage() {
+    long last = ranges.popLong();
+    long cursor = stored.factPostings.collectPage(ranges.popLong(), last, postings);
+    if (cursor != PostingTable.END) {
+      pushRange(cursor, last);
+    }
+  }
+
+  /** Finishes the search at once. The result may have duplicates. */
+  public IntArrayList collectAllTags() {
+    IntArrayList tags = new IntArrayList();
+    while (!isFinished()) {
+      if (postings.isEmpty()) {
+        readPage();
+      } else {
+        tags.add((int) postings.popLong());
+      }
+    }
+    return tags;
+  }
+
+  /** Replaces the content of {@code output} by the hashes of the next facts, which may be none. */
+  public void collectBatch(LongList output) {
+    if (postings.isEmpty() && !ranges.isEmpty()) {
+      readPage();
+      if (!unloggedOwners.isEmpty()) {
+        postings.removeIf((long posting) -> unloggedOwners.contains(posting & OWNER_MASK));
+      }
+    }
+    int count = Math.min(BATCH_SIZE, postings.size());
+    for (int index = 0; index < count; index++) {
+      facts.prefetchSlot(postings.peekLong(index) << 32);
+    }
+    output.clear();
+    for (int index = 0; index < count; index++) {
+      facts.collectByTag((int) postings.popLong(), output);
+    }
+  }
+}

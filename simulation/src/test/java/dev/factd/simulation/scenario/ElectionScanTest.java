@@ -1,0 +1,70 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.scenario.Inspections.setVersion;
+import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.protocol.DefineRequest;
+import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each task of the leader takes 10 ms, so a pass over its 10,000 other facts would take 1.5 s. */
+class ElectionScanTest {
+  /** The followers search a change after one to two seconds. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3_000})
+  void newLeaderFindsAStaleFactWithoutReadingTheOthers(int staleMillis) {
+    try (TestCluster context = startCluster()) {
+      context.functionVersions.put("risk", 2);
+      context.runFor(1_000);
+      long revision = context.putEvidence("rate", 1).getRevision();
+      context.runFor(staleMillis);
+      context.cluster.getNode(0).getShardLoop(0).setTaskDuration(10 * MILLISECOND);
+
+      context.electLeader(SHARD_GROUP, 0);
+
+      var progress = waitForRepairs(context, revision, 700);
+      assertThat(progress.getIsScanning()).isFalse();
+      assertThat(progress.getStaleCount()).isOne();
+    }
+  }
+
+  @Test
+  void functionVersionReadsOnlyTheFactsThatDependOnIt() {
+    try (TestCluster context = startCluster()) {
+      context.defineFact("report", Key.ofFact("risk"));
+      context.waitUntilValid("report");
+      context
+          .cluster
+          .getNode(TestCluster.SHARD_LEADER)
+          .getShardLoop(0)
+          .setTaskDuration(10 * MILLISECOND);
+
+      long revision = context.writeChange(setVersion("risk", 2, false)).getRevision();
+
+      var progress = waitForRepairs(context, revision, 700);
+      assertThat(progress.getIsScanning()).isFalse();
+      assertThat(progress.getStaleCount()).isEqualTo(2);
+    }
+  }
+
+  private static TestCluster startCluster() {
+    TestCluster context = new TestCluster(1);
+    context.functionVersions.put("risk", 1);
+    DefineRequest request =
+        context.createDefineRequest(IntStream.range(0, 10_000).mapToObj(i -> "fee/" + i).toList());
+    context.callWithRetries(api -> api.define(request));
+    context.defineFact(
+        "risk", new Program("risk", List.of(new Program.Read(Key.ofEvidence("rate"))), 1_000, 0));
+    context.startWorker();
+    context.runFor(15_000);
+    return context;
+  }
+}
