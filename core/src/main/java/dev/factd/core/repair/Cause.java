@@ -1,5 +1,6 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.repair.worker.FunctionState;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.concurrent.TimeUnit;
 
@@ -13,6 +14,9 @@ final class Cause {
 
   /** How long after its deadline a publication is still expected. */
   private static final long PUBLICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A slower function gets a flow of its own, so that the rest of a change can overtake it. */
+  private static final long SLOW_FUNCTION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   final long keyHash;
 
@@ -37,6 +41,11 @@ final class Cause {
     this.version = version;
     this.changedNanos = now;
     this.expiryNanos = now + CHURN_INTERVAL_NANOS;
+  }
+
+  long computeFlowId(FunctionState function, boolean needsOwnFlow) {
+    boolean isSlow = function.getMeanComputeNanos() >= SLOW_FUNCTION_NANOS;
+    return isSlow || needsOwnFlow ? 31 * keyHash + function.getHash() : keyHash;
   }
 
   void recordChange(long newVersion, long now) {

@@ -80,7 +80,7 @@ final class RowList {
 
     @Override
     public long getFlowId() {
-      return Task.computeFlowId(key.rank().cause(), key.function(), needsOwnFlow);
+      return key.rank().cause().computeFlowId(key.function(), needsOwnFlow);
     }
 
     @Override
