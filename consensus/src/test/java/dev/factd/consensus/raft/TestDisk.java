@@ -9,20 +9,30 @@ import java.util.List;
 import java.util.TreeMap;
 
 /** A disk whose writes stay pending until the test completes them. */
-final class TestDisk {
-  final ArrayDeque<Runnable> pendingWrites = new ArrayDeque<>();
-  final TreeMap<Long, Entry> entries = new TreeMap<>();
-  long term;
-  int votedFor = RaftCore.NO_NODE;
-  SnapshotInfo snapshot;
+public final class TestDisk {
+  public final ArrayDeque<Runnable> pendingWrites = new ArrayDeque<>();
+  public final TreeMap<Long, Entry> entries = new TreeMap<>();
+  public long term;
+  public int votedFor = RaftCore.NO_NODE;
+  public SnapshotInfo snapshot;
 
-  void completeWrites(int maxCount) {
+  /** Returns a disk with the completed writes of this one. */
+  public TestDisk createCopy() {
+    TestDisk copy = new TestDisk();
+    copy.entries.putAll(entries);
+    copy.term = term;
+    copy.votedFor = votedFor;
+    copy.snapshot = snapshot;
+    return copy;
+  }
+
+  public void completeWrites(int maxCount) {
     for (int count = Math.min(maxCount, pendingWrites.size()); count > 0; count--) {
       pendingWrites.remove().run();
     }
   }
 
-  void appendEntry(Entry entry) {
+  public void appendEntry(Entry entry) {
     if (!entries.isEmpty()) {
       assertThat(entry.index()).isEqualTo(entries.lastKey() + 1);
     }
@@ -39,7 +49,7 @@ final class TestDisk {
         || (entry != null && entry.term() == position.term());
   }
 
-  List<Entry> readEntries(long firstIndex, long lastIndex, int maxBytes) {
+  public List<Entry> readEntries(long firstIndex, long lastIndex, int maxBytes) {
     List<Entry> result = new ArrayList<>();
     for (long index = firstIndex, bytes = 0;
         index <= lastIndex && bytes < maxBytes && entries.containsKey(index);
@@ -51,7 +61,7 @@ final class TestDisk {
   }
 
   /** Loses the pending writes, and returns what a restarted replica finds. */
-  StoredState recoverState() {
+  public StoredState recoverState() {
     pendingWrites.clear();
     long snapshotIndex = getSnapshotIndex();
     Entry covered = entries.get(snapshotIndex);
