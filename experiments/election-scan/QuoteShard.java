@@ -61,10 +61,11 @@ public final class QuoteShard {
     readKey(getHash("supplier_cost", drawIndex(risk, 4, productCount)));
     readKey(getHash("table", drawIndex(product, 5, TABLE_COUNT)));
     readKey(getHash("table", TABLE_COUNT + drawIndex(risk, 6, TABLE_COUNT)));
-    return encoder.commit(
-        encoder.create(hash, definition, 0),
-        new RecordEncoder.Commit(
-            1, 1, 3, evidence.getRevision(), 1, index, VALUE, builder.takeClosure(), inputs));
+    CommitHeader header = new CommitHeader(1, 1, 3, evidence.getRevision(), 1, index, 0, 1);
+    return encoder
+        .encodeCommit(
+            encoder.create(hash, definition, 0), header, VALUE, builder, InputList.of(inputs))
+        .toRecord();
   }
 
   private void readKey(long hash) {

@@ -12,22 +12,29 @@ import java.util.Arrays;
  * segments, which are closures too. The encoding is: entry count, segment count, the sorted hashes,
  * the segment ids, then the versions.
  */
-public final class Closure {
+public final class Closure implements ClosureView {
   public static final Closure EMPTY = new Closure(new byte[] {0, 0}, 0);
 
-  private final byte[] bytes;
-  private final int offset;
-  private final int entryCount;
-  private final int segmentCount;
-  private final int hashesOffset;
+  private byte[] bytes;
+  private int offset;
+  private int entryCount;
+  private int segmentCount;
+  private int hashesOffset;
 
   public Closure(byte[] bytes, int offset) {
-    ByteReader reader = new ByteReader(bytes, offset);
     this.bytes = bytes;
-    this.offset = offset;
-    this.entryCount = reader.readInt();
-    this.segmentCount = reader.readInt();
-    this.hashesOffset = reader.getPosition();
+    wrap(bytes, offset);
+  }
+
+  /** Moves the closure of a {@link RecordBuffer}. No other instance ever changes. */
+  Closure wrap(byte[] newBytes, int newOffset) {
+    ByteReader reader = new ByteReader(newBytes, newOffset);
+    bytes = newBytes;
+    offset = newOffset;
+    entryCount = reader.readInt();
+    segmentCount = reader.readInt();
+    hashesOffset = reader.getPosition();
+    return this;
   }
 
   /** An empty {@code encoding} is the empty closure. */
@@ -49,10 +56,12 @@ public final class Closure {
     return entryCount + segmentCount == 0;
   }
 
+  @Override
   public int getEntryCount() {
     return entryCount;
   }
 
+  @Override
   public int getSegmentCount() {
     return segmentCount;
   }
@@ -62,6 +71,7 @@ public final class Closure {
     return ByteReader.readLongAt(bytes, hashesOffset + index * Long.BYTES);
   }
 
+  @Override
   public long getSegmentId(int index) {
     return getHash(entryCount + index);
   }
@@ -87,7 +97,7 @@ public final class Closure {
     return (encodedVersion & 1) != 0;
   }
 
-  /** Returns the index of an entry, or -1. */
+  @Override
   public int findEntry(long hash) {
     int low = 0;
     int high = entryCount - 1;
@@ -121,14 +131,14 @@ public final class Closure {
     return Arrays.equals(bytes, hashesOffset, end, other.bytes, other.hashesOffset, otherEnd);
   }
 
-  /** Returns the hash of an entry that has a newer version, or 0. Segments are not searched. */
+  @Override
   public long findChangedEntry(EvidenceTable evidence) {
+    prefetchVersions(evidence);
     return findChangedEntry(evidence, true);
   }
 
   /** Skips the entries of facts and functions unless {@code checksDefinitions}. */
   long findChangedEntry(EvidenceTable evidence, boolean checksDefinitions) {
-    prefetchVersions(evidence);
     ByteReader versions = readVersions();
     for (int index = 0; index < entryCount; index++) {
       long hash = getHash(index);

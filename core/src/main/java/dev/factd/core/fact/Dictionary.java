@@ -1,6 +1,7 @@
 package dev.factd.core.fact;
 
 import dev.factd.core.table.ByteReader;
+import dev.factd.core.table.ByteWriter;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -19,13 +20,15 @@ public final class Dictionary {
   /** Has only the empty word, whose id is 0. */
   public static final Dictionary EMPTY = new Dictionary(new byte[][] {{}});
 
+  private static final int MAX_DIGIT_COUNT = 18;
+
   private final byte[][] words;
 
   private Dictionary(byte[][] words) {
     this.words = words;
   }
 
-  int getSize() {
+  public int getSize() {
     return words.length;
   }
 
@@ -48,15 +51,75 @@ public final class Dictionary {
     if ((header & 1) == 0) {
       return suffix == 0 ? word : reader.readRawAfter(word, (int) suffix);
     }
-    int length = word.length + 1;
-    for (long rest = suffix; rest >= 10; rest /= 10) {
-      length++;
-    }
-    byte[] name = Arrays.copyOf(word, length);
-    for (long rest = suffix; length > word.length; rest /= 10) {
-      name[--length] = (byte) ('0' + rest % 10);
-    }
+    byte[] name = Arrays.copyOf(word, word.length + countDigits(suffix));
+    putDigits(suffix, name, word.length, name.length);
     return name;
+  }
+
+  /** Appends the name that is encoded at {@code offset} to {@code output}. */
+  void decodeName(byte[] bytes, int offset, ByteWriter output) {
+    ByteReader reader = new ByteReader(bytes, offset);
+    int header = reader.readInt();
+    byte[] word = words[header >>> 1];
+    long suffix = reader.readVarint();
+    output.writeRaw(word, 0, word.length);
+    if ((header & 1) == 0) {
+      output.writeRaw(bytes, reader.getPosition(), (int) suffix);
+    } else {
+      int start = output.skip(countDigits(suffix));
+      putDigits(suffix, output.getArray(), start, output.getLength());
+    }
+  }
+
+  /** Whether the name that is encoded at {@code offset} is the start of {@code key}. */
+  boolean isNameEqual(byte[] bytes, int offset, byte[] key, int keyLength) {
+    ByteReader reader = new ByteReader(bytes, offset);
+    int header = reader.readInt();
+    byte[] word = words[header >>> 1];
+    long suffix = reader.readVarint();
+    if (keyLength < word.length || !Arrays.equals(word, 0, word.length, key, 0, word.length)) {
+      return false;
+    }
+    int start = reader.getPosition();
+    return (header & 1) == 0
+        ? Arrays.equals(bytes, start, start + (int) suffix, key, word.length, keyLength)
+        : parseNumber(key, word.length, keyLength) == suffix;
+  }
+
+  private static int countDigits(long number) {
+    int count = 1;
+    for (long limit = 10; count < MAX_DIGIT_COUNT && number >= limit; limit *= 10) {
+      count++;
+    }
+    return count;
+  }
+
+  private static void putDigits(long number, byte[] name, int start, int end) {
+    long rest = number;
+    for (int index = end - 1; index >= start; index--) {
+      name[index] = (byte) ('0' + rest % 10);
+      rest /= 10;
+    }
+  }
+
+  /** Returns -1 unless {@code name[start, end)} is a number with no leading zero. */
+  static long parseNumber(byte[] name, int start, int end) {
+    int length = end - start;
+    if (length == 0 || length > MAX_DIGIT_COUNT || (length > 1 && name[start] == '0')) {
+      return -1;
+    }
+    long number = 0;
+    for (int index = start; index < end; index++) {
+      if (!isDigit(name[index])) {
+        return -1;
+      }
+      number = number * 10 + name[index] - '0';
+    }
+    return number;
+  }
+
+  static boolean isDigit(byte character) {
+    return character >= '0' && character <= '9';
   }
 
   static void skipName(ByteReader reader) {

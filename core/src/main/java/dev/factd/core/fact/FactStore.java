@@ -131,6 +131,24 @@ public final class FactStore {
     return bytes == null ? null : new FactRecord(hash, bytes, dictionary);
   }
 
+  /** Like {@link #get}, into {@code buffer}. Returns false in place of null. */
+  public boolean read(long hash, RecordBuffer buffer) {
+    SplitState split = getSplitState();
+    return readCopy(hash, buffer)
+        && (!split.isHandingOff() || split.ownsKey(buffer.getKey().toByteArray()));
+  }
+
+  /** Like {@link #getCopy}, into {@code buffer}. Returns false in place of null. */
+  public boolean readCopy(long hash, RecordBuffer buffer) {
+    return buffer.readRecord(this, hash);
+  }
+
+  /** Like {@link #findCurrent}, for {@code key[0, keyLength)}. Returns false in place of null. */
+  public boolean readCurrent(long hash, byte[] key, int keyLength, RecordBuffer buffer) {
+    long swept = sweptRevision;
+    return readCopy(hash, buffer) && buffer.hasKey(key, keyLength) && isCurrentCopy(buffer, swept);
+  }
+
   /** Like {@link #get}, but returns null for another key with the same hash. */
   public @Nullable FactRecord find(long hash, byte[] key) {
     FactRecord record = get(hash);
@@ -153,7 +171,7 @@ public final class FactStore {
   }
 
   /** {@code swept} is the swept revision from before {@code record} was read. */
-  boolean isCurrentCopy(FactRecord record, long swept) {
+  boolean isCurrentCopy(RecordView record, long swept) {
     return isCurrent(record) && !evidence.hasDroppedTombstonesAfter(swept);
   }
 
@@ -171,15 +189,15 @@ public final class FactStore {
   }
 
   /** Only for a record that reflects every sweep whose tombstones are dropped. */
-  public boolean isCurrent(FactRecord record) {
+  public boolean isCurrent(RecordView record) {
     return record.isCommitted()
         && !record.hasStaleMark()
         && record.findChangedEntry(evidence) == 0
         && segments.areSegmentsCurrent(record.getListedClosure());
   }
 
-  /** Like {@link #isCurrent(FactRecord)}, and faster if the key {@code suspectHash} has changed. */
-  public boolean isCurrent(FactRecord record, long suspectHash) {
+  /** Like {@link #isCurrent(RecordView)}, and faster if the key {@code suspectHash} has changed. */
+  public boolean isCurrent(RecordView record, long suspectHash) {
     return !record.getListedClosure().hasChangedEntry(suspectHash, evidence) && isCurrent(record);
   }
 
@@ -212,6 +230,13 @@ public final class FactStore {
     if (listener != null) {
       listener.onRecommit(hash, validatedRevision);
     }
+  }
+
+  /** Replaces a fact by {@code encoding}, which has an empty value in place of the stored one. */
+  void putKeepingValue(long hash, byte[] encoding) {
+    FactRecord stored = requireNonNull(getCopy(hash), "the log keeps the value of an absent fact");
+    byte[] bytes = new FactRecord(hash, encoding, dictionary).withValueOf(stored).getBytes();
+    putFact(hash, bytes, 0, bytes.length);
   }
 
   void deleteFact(long hash) {
@@ -316,11 +341,9 @@ public final class FactStore {
     IntStream.range(Math.max(map.foundingCount(), split.map().shardCount()), map.shardCount())
         .filter(child -> map.getParent(child) == shard)
         .findFirst()
-        .ifPresent(
-            child ->
-                outbox.setSplitState(
-                    split.freezeChild(
-                        shard, map.withShardCount(child + 1), outbox.getLastVersion())));
+        .ifPresent(child ->
+            outbox.setSplitState(
+                split.freezeChild(shard, map.withShardCount(child + 1), outbox.getLastVersion())));
   }
 
   /** Call when the Raft term jumps to {@code clockTerm}. */

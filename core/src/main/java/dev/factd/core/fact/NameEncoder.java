@@ -1,8 +1,10 @@
 package dev.factd.core.fact;
 
+import static dev.factd.core.fact.Dictionary.isDigit;
+
 import dev.factd.core.table.ByteWriter;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
+import dev.factd.core.table.KeyHash;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +16,9 @@ final class NameEncoder {
   // Keys such as UUIDs would take every id, and leave none for later function names.
   private static final int MAX_KEY_WORD_COUNT = MAX_WORD_COUNT - 1024;
   private static final int MAX_WORD_BYTES = 256;
-  private static final int MAX_DIGIT_COUNT = 18;
 
-  @SuppressWarnings("UndefinedEquals") // The strategy compares contents.
-  private final Object2IntOpenCustomHashMap<byte[]> ids =
-      new Object2IntOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
-
+  // Of two words with the same hash, the second is stored in full.
+  private final Long2IntOpenHashMap idsByHash = new Long2IntOpenHashMap();
   private final @Nullable Consumer<byte[]> onNewWord;
   private Dictionary dictionary;
 
@@ -28,7 +27,7 @@ final class NameEncoder {
     this.dictionary = dictionary;
     this.onNewWord = onNewWord;
     for (int id = 1; id < dictionary.getSize(); id++) {
-      ids.put(dictionary.getWord(id), id);
+      idsByHash.put(KeyHash.of(0, dictionary.getWord(id)), id);
     }
   }
 
@@ -37,67 +36,62 @@ final class NameEncoder {
     return dictionary;
   }
 
-  /** Writes a name that many records share as a whole. */
-  void writeWord(byte[] name, ByteWriter writer) {
-    writeName(name, name.length, MAX_WORD_COUNT, writer);
+  /** Writes {@code name[0, length)}, which many records share as a whole. */
+  void writeWord(byte[] name, int length, ByteWriter writer) {
+    writeName(name, 0, length, length, MAX_WORD_COUNT, writer);
   }
 
-  /** Writes a key, whose word ends with its first separator unless a digit comes before that. */
-  void writeKey(byte[] key, ByteWriter writer) {
-    int wordLength = 0;
-    for (int index = 0; index < key.length && wordLength == 0 && !isDigit(key[index]); index++) {
-      wordLength =
+  /**
+   * Writes {@code key[start, end)}, whose word ends with its first separator unless a digit comes
+   * before that.
+   */
+  void writeKey(byte[] key, int start, int end, ByteWriter writer) {
+    int wordEnd = start;
+    for (int index = start; index < end && wordEnd == start && !isDigit(key[index]); index++) {
+      wordEnd =
           switch (key[index]) {
             case '/', ':', '.', '#', '|', '=' -> index + 1;
-            default -> index + 1 < key.length && isDigit(key[index + 1]) ? index + 1 : 0;
+            default -> index + 1 < end && isDigit(key[index + 1]) ? index + 1 : start;
           };
     }
-    writeName(key, wordLength, MAX_KEY_WORD_COUNT, writer);
+    writeName(key, start, wordEnd, end, MAX_KEY_WORD_COUNT, writer);
   }
 
-  private void writeName(byte[] name, int wordLength, int maxWordCount, ByteWriter writer) {
+  /** Writes a name without a word, which every dictionary can read. */
+  static void writeFullName(byte[] name, int length, ByteWriter writer) {
+    writer.writeVarint(0).writeVarint(length).writeRaw(name, 0, length);
+  }
+
+  private void writeName(
+      byte[] name, int start, int wordEnd, int end, int maxWordCount, ByteWriter writer) {
     int id =
-        wordLength == 0 || wordLength > MAX_WORD_BYTES
+        wordEnd == start || wordEnd - start > MAX_WORD_BYTES
             ? 0
-            : findOrAddWord(Arrays.copyOf(name, wordLength), maxWordCount);
-    int start = id == 0 ? 0 : wordLength;
-    long number = parseNumber(name, start);
+            : findOrAddWord(name, start, wordEnd, maxWordCount);
+    int suffixStart = id == 0 ? start : wordEnd;
+    long number = Dictionary.parseNumber(name, suffixStart, end);
     if (number >= 0) {
       writer.writeVarint(id * 2L + 1).writeVarint(number);
     } else {
-      int length = name.length - start;
-      writer.writeVarint(id * 2L).writeVarint(length).writeRaw(name, start, length);
+      int length = end - suffixStart;
+      writer.writeVarint(id * 2L).writeVarint(length).writeRaw(name, suffixStart, length);
     }
   }
 
-  private int findOrAddWord(byte[] word, int maxWordCount) {
-    int id = ids.getInt(word);
-    if (id == 0 && onNewWord != null && dictionary.getSize() < maxWordCount) {
+  private int findOrAddWord(byte[] name, int start, int end, int maxWordCount) {
+    long hash = KeyHash.of(0, name, start, end - start);
+    int id = idsByHash.get(hash);
+    if (id != 0) {
+      byte[] word = dictionary.getWord(id);
+      return Arrays.equals(word, 0, word.length, name, start, end) ? id : 0;
+    }
+    if (onNewWord != null && dictionary.getSize() < maxWordCount) {
+      byte[] word = Arrays.copyOfRange(name, start, end);
       id = dictionary.getSize();
       dictionary = dictionary.withWord(word);
-      ids.put(word, id);
+      idsByHash.put(hash, id);
       onNewWord.accept(word);
     }
     return id;
-  }
-
-  /** Returns -1 unless the bytes from {@code start} on are a number with no leading zero. */
-  private static long parseNumber(byte[] name, int start) {
-    int length = name.length - start;
-    if (length == 0 || length > MAX_DIGIT_COUNT || (length > 1 && name[start] == '0')) {
-      return -1;
-    }
-    long number = 0;
-    for (int index = start; index < name.length; index++) {
-      if (!isDigit(name[index])) {
-        return -1;
-      }
-      number = number * 10 + name[index] - '0';
-    }
-    return number;
-  }
-
-  private static boolean isDigit(byte character) {
-    return character >= '0' && character <= '9';
   }
 }

@@ -1,40 +1,30 @@
 package dev.factd.core.fact;
 
 import com.google.protobuf.ByteString;
+import dev.factd.consensus.raft.Entry;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Definition;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.List;
+import dev.factd.protocol.InputKey;
+import it.unimi.dsi.fastutil.booleans.BooleanArrays;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the encoding that {@link FactRecord} describes. One thread uses an instance. */
+/** Writes the encoding that {@link RecordView} describes. One thread uses an instance. */
 public final class RecordEncoder {
-  /**
-   * The part of a record that a commit replaces.
-   *
-   * @param valueVersion the version that last changed the value
-   * @param depth 1 more than the greatest depth of an input fact
-   */
-  public record Commit(
-      long version,
-      long valueVersion,
-      int depth,
-      long validatedRevision,
-      long term,
-      long counter,
-      ByteString value,
-      Closure closure,
-      List<InputRef> inputs) {}
-
   private final NameEncoder names;
   private final ByteWriter writer = new ByteWriter();
   private final ByteWriter functionHashes = new ByteWriter();
+  // The fields after the function hashes, which decide what the listed closure has.
+  private final ByteWriter impliedFields = new ByteWriter();
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
-  // The encoded versions of the closure that is being written.
-  private long[] versions = {};
+  private final RecordBuffer output = new RecordBuffer();
+  private final InputList hints = new InputList();
+  private final InputCursor hintCursor = new InputCursor();
+  // By index in the closure that is being written.
+  private boolean[] isImplied = {};
 
   /**
    * Starts from the shard's {@code dictionary}. {@code onNewWord} must log each word ahead of the
@@ -46,9 +36,13 @@ public final class RecordEncoder {
 
   /** Creates a fact that has no commit. It reflects root entries up to {@code revision}. */
   public FactRecord create(long hash, Definition definition, long revision) {
-    List<InputRef> hints = definition.getInputHintsList().stream().map(InputRef::of).toList();
+    for (InputKey hint : definition.getInputHintsList()) {
+      hints.addKey(hintCursor.moveTo(InputRef.of(hint)), 0, false);
+    }
     writeDefinition(0, definition, revision);
-    return writeCommit(hash, new Commit(0, 0, 0, 0, 0, 0, ByteString.EMPTY, Closure.EMPTY, hints));
+    writeCommit(hash, CommitHeader.NONE, ByteString.EMPTY, closureBuilder, hints);
+    hints.clear();
+    return viewRecord(hash).toRecord();
   }
 
   /** Replaces the definition. The last commit or withdrawal is kept, and is stale. */
@@ -59,113 +53,129 @@ public final class RecordEncoder {
     byte[] bytes = record.getBytes();
     writeDefinition(bytes[0] | FactRecord.STALE_MARK_FLAG, definition, revision);
     writer.writeRaw(bytes, record.commitOffset, bytes.length - record.commitOffset);
-    FactRecord redefined = takeRecord(record.getHash());
+    FactRecord redefined = viewRecord(record.getHash()).toRecord();
     // The new definition has had no run.
     return record.isWithdrawn() || record.getAnnotations().hasOutcome()
         ? redefined.withoutFailedRun()
         : redefined;
   }
 
-  public FactRecord commit(FactRecord record, Commit commit) {
+  /**
+   * Replaces the commit of {@code stored}, and empties {@code closure}. The result is valid until
+   * the next call.
+   */
+  public RecordView encodeCommit(
+      RecordView stored,
+      CommitHeader header,
+      ByteString value,
+      ClosureBuilder closure,
+      InputList inputs) {
     writer
-        .writeVarint(FactRecord.UNIQUE_REVISION_FLAG)
-        .writeRaw(record.getBytes(), 1, record.commitOffset - 1);
-    return writeCommit(record.getHash(), commit);
+        .clear()
+        .writeVarint(RecordView.UNIQUE_REVISION_FLAG | RecordView.TIMED_FLAG)
+        .writeRaw(stored.bytes, 1, stored.commitOffset - 1);
+    writeCommit(stored.getHash(), header, value, closure, inputs);
+    return viewRecord(stored.getHash());
   }
 
-  /** Copies what a dependent needs from a current record: no definition, token or inputs. */
+  /** Copies what a dependent needs from a current record: no definition, token, time or inputs. */
   public FactRecord copyResult(FactRecord record) {
     record.addClosureTo(closureBuilder);
-    int flags = record.getBytes()[0] & FactRecord.UNIQUE_REVISION_FLAG;
+    int flags = (record.bytes[0] & RecordView.UNIQUE_REVISION_FLAG) | RecordView.TIMED_FLAG;
     writeDefinition(flags, Definition.getDefaultInstance(), 0);
-    return writeCommit(
-        record.getHash(),
-        new Commit(
+    CommitHeader header =
+        new CommitHeader(
             record.getVersion(),
             record.getValueVersion(),
             record.getDepth(),
             record.getValidatedRevision(),
             0,
             0,
-            record.getValue(),
-            closureBuilder.takeClosure(),
-            List.of()));
+            0,
+            0);
+    writeCommit(record.getHash(), header, record.getValue(), closureBuilder, hints);
+    return viewRecord(record.getHash()).toRecord();
   }
 
   private void writeDefinition(int flags, Definition definition, long revision) {
-    writer.writeVarint(flags);
-    names.writeKey(definition.getKeyBytes().toByteArray(), writer);
-    names.writeWord(definition.getFunctionBytes().toByteArray(), writer);
+    byte[] key = definition.getKey().getBytes(StandardCharsets.UTF_8);
+    byte[] function = definition.getFunction().getBytes(StandardCharsets.UTF_8);
+    names.writeKey(key, 0, key.length, writer.clear().writeVarint(flags));
+    names.writeWord(function, function.length, writer);
     writer.writeBytes(definition.getParameters()).writeVarint(revision);
   }
 
-  private FactRecord writeCommit(long hash, Commit commit) {
-    writer
-        .writeVarint(commit.version())
-        .writeVarint(commit.version() - commit.valueVersion())
-        .writeVarint(commit.depth())
-        .writeVarint(commit.validatedRevision())
-        .writeBytes(commit.value());
-    writeClosureAndInputs(hash, commit);
-    return takeRecord(hash);
-  }
-
-  private void writeClosureAndInputs(long hash, Commit commit) {
-    Closure closure = commit.closure();
-    int entryCount = closure.getEntryCount();
-    versions = LongArrays.grow(versions, entryCount);
-    ByteReader reader = closure.readVersions();
-    for (int index = 0; index < entryCount; index++) {
-      long entryHash = closure.getHash(index);
-      versions[index] = reader.readVarint();
-      if (KeyHash.getKind(entryHash) == KeyHash.FUNCTION) {
-        functionHashes.writeLong(entryHash);
-      } else if (entryHash != hash && !isInputFact(entryHash, commit.inputs())) {
-        closureBuilder.addEncodedEntry(entryHash, versions[index]);
-      }
-    }
-    for (int index = 0; index < closure.getSegmentCount(); index++) {
-      closureBuilder.addSegment(closure.getSegmentId(index));
-    }
-    writer.writeBytes(closureBuilder.takeBytes());
-    writer.writeVarint(commit.term()).writeVarint(commit.counter());
-
-    names.writeWord(functionHashes.takeBytes(), writer);
-    for (int index = 0; index < entryCount; index++) {
-      if (KeyHash.getKind(closure.getHash(index)) == KeyHash.FUNCTION) {
-        writer.writeVarint(Closure.decodeVersion(versions[index]));
-      }
-    }
+  private void writeCommit(
+      long hash, CommitHeader header, ByteString value, ClosureBuilder closure, InputList inputs) {
+    isImplied = BooleanArrays.grow(isImplied, closure.getEntryCount());
+    writeFunctions(closure);
     writeKeyRevision(hash, closure);
+    writeInputs(inputs, closure);
+    closure.removeEntries(isImplied);
 
-    writer.writeVarint(commit.inputs().size());
-    for (InputRef input : commit.inputs()) {
-      names.writeKey(input.getKey(), writer);
-      writer.writeVarint(
-          input.getVersion() << 2
-              | input.getKind()
-              | (input.isAbsent() ? FactRecord.ABSENT_INPUT : 0));
-      if (input.isFact()) {
-        writeKeyRevision(input.getHash(), closure);
+    writer
+        .writeVarint(header.version())
+        .writeVarint(header.version() - header.valueVersion())
+        .writeVarint(header.depth())
+        .writeVarint(header.validatedRevision())
+        .writeBytes(value);
+    int closureStart = writer.beginBytes();
+    closure.drainTo(writer);
+    writer.endBytes(closureStart).writeVarint(header.term()).writeVarint(header.counter());
+    if ((writer.getArray()[0] & RecordView.TIMED_FLAG) != 0) {
+      writer.writeVarint(header.timeMillis()).writeVarint(header.functionVersion());
+    }
+    names.writeWord(functionHashes.getArray(), functionHashes.getLength(), writer);
+    writer.writeRaw(impliedFields.getArray(), 0, impliedFields.getLength());
+    functionHashes.clear();
+    impliedFields.clear();
+  }
+
+  private void writeFunctions(ClosureBuilder closure) {
+    for (int index = 0; index < closure.getEntryCount(); index++) {
+      long hash = closure.getHash(index);
+      isImplied[index] = KeyHash.getKind(hash) == KeyHash.FUNCTION;
+      if (isImplied[index]) {
+        functionHashes.writeLong(hash & ~RecordView.BUCKET_MASK);
+        impliedFields
+            .writeVarint((hash & RecordView.BUCKET_MASK) >>> RecordView.BUCKET_SHIFT)
+            .writeVarint(Closure.decodeVersion(closure.getEncodedVersion(index)));
       }
     }
   }
 
-  private static boolean isInputFact(long hash, List<InputRef> inputs) {
-    for (int index = 0; KeyHash.getKind(hash) == KeyHash.FACT && index < inputs.size(); index++) {
-      if (inputs.get(index).getHash() == hash) {
-        return true;
+  private void writeInputs(InputList inputs, ClosureBuilder closure) {
+    impliedFields.writeVarint(inputs.getCount());
+    for (InputList.Entry input = inputs.new Entry(); input.advance(); ) {
+      writeInputName(input.getArray(), input.nameOffset, input.nameEnd);
+      impliedFields.writeVarint(input.packedVersion);
+      if (KeyHash.getKind(input.hash) == KeyHash.FACT) {
+        writeKeyRevision(input.hash, closure);
       }
     }
-    return false;
   }
 
-  private void writeKeyRevision(long hash, Closure closure) {
+  /** A name that has a word or a number is already in its shortest form. */
+  private void writeInputName(byte[] bytes, int offset, int end) {
+    ByteReader reader = new ByteReader(bytes, offset);
+    if (reader.readInt() == 0) {
+      names.writeKey(bytes, end - reader.readInt(), end, impliedFields);
+    } else {
+      impliedFields.writeRaw(bytes, offset, end - offset);
+    }
+  }
+
+  private void writeKeyRevision(long hash, ClosureBuilder closure) {
     int index = closure.findEntry(hash);
-    writer.writeVarint(index < 0 ? 0 : Closure.decodeVersion(versions[index]) + 1);
+    if (index < 0) {
+      impliedFields.writeVarint(0);
+    } else {
+      isImplied[index] = true;
+      impliedFields.writeVarint(Closure.decodeVersion(closure.getEncodedVersion(index)) + 1);
+    }
   }
 
-  private FactRecord takeRecord(long hash) {
-    return new FactRecord(hash, writer.takeBytes(), names.getDictionary());
+  private RecordView viewRecord(long hash) {
+    return output.wrap(hash, writer.getArray(), writer.getLength(), names.getDictionary());
   }
 }

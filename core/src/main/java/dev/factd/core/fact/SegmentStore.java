@@ -92,12 +92,12 @@ public final class SegmentStore {
   /**
    * Like {@link #isCurrent(Closure)}, for entries that were current at an evidence change count.
    */
-  public boolean isCurrent(Closure closure, long checkedCount) {
+  public boolean isCurrent(ClosureView closure, long checkedCount) {
     return !hasChanged(closure, checkedCount, evidence.getChangeCount())
         && areSegmentsCurrent(closure);
   }
 
-  boolean areSegmentsCurrent(Closure closure) {
+  boolean areSegmentsCurrent(ClosureView closure) {
     for (int index = 0; index < closure.getSegmentCount(); index++) {
       if (!isSegmentCurrent(closure.getSegmentId(index))) {
         return false;
@@ -159,7 +159,7 @@ public final class SegmentStore {
    * Looks only at the changes since the last check, unless they far outnumber the entries. A search
    * of the closure costs less than a probe of the evidence table, which misses the cache.
    */
-  private boolean hasChanged(Closure segment, @Nullable Long checkedCount, long changeCount) {
+  private boolean hasChanged(ClosureView segment, @Nullable Long checkedCount, long changeCount) {
     long maxChangeCount = Math.min(4L * segment.getEntryCount(), EvidenceTable.RECENT_CHANGE_COUNT);
     if (checkedCount != null && changeCount - checkedCount < maxChangeCount) {
       long index = checkedCount;

@@ -38,6 +38,7 @@ public final class ShardEntry {
   private static final int MARK_UNCONFIRMED = 40;
 
   // Since format 4.
+  private static final int PUT_FACT_KEEPING_VALUE = 41;
   private static final int PUT_RECOMMIT = 42;
 
   private final ByteWriter writer = new ByteWriter();
@@ -55,14 +56,37 @@ public final class ShardEntry {
     return writer.takeBytes();
   }
 
-  public void putFact(long hash, FactRecord record) {
-    writer.writeVarint(PUT_FACT).writeLong(hash).writeBytes(record.getBytes());
+  /** Returns what was written, in an array that the next operation may replace. */
+  public byte[] getArray() {
+    return writer.getArray();
   }
 
-  /** See {@link FactStore.Listener#onRecommit}. */
-  public void putRecommit(long hash, FactRecord record) {
-    writer.writeVarint(PUT_RECOMMIT).writeLong(hash).writeVarint(record.getValidatedRevision());
-    writer.writeBytes(record.getBytes());
+  /** Returns the offset in the entry of the record's length, which its encoding follows. */
+  public int putFact(long hash, RecordView record) {
+    writer.writeVarint(PUT_FACT).writeLong(hash);
+    return writeRecord(record);
+  }
+
+  /** Like {@link #putFact}, but omits the value, which must be that of the fact's last write. */
+  public int putFactKeepingValue(RecordView record) {
+    int offset = writer.writeVarint(PUT_FACT_KEEPING_VALUE).writeLong(record.getHash()).getLength();
+    int start = writer.beginBytes();
+    record.writeWithValueOf(null, writer);
+    writer.endBytes(start);
+    return offset;
+  }
+
+  /** Like {@link #putFact}. See {@link FactStore.Listener#onRecommit}. */
+  public int putRecommit(RecordView record) {
+    writer.writeVarint(PUT_RECOMMIT).writeLong(record.getHash());
+    writer.writeVarint(record.getValidatedRevision());
+    return writeRecord(record);
+  }
+
+  private int writeRecord(RecordView record) {
+    int offset = writer.getLength();
+    writer.writeVarint(record.length).writeRaw(record.bytes, 0, record.length);
+    return offset;
   }
 
   public void deleteFact(long hash) {
@@ -84,7 +108,13 @@ public final class ShardEntry {
   }
 
   public void addNotices(NoticeBatch batch) {
-    writer.writeVarint(NOTICES).writeVarint(batch.getLastVersion()).writeBytes(batch.toByteArray());
+    addNotices(batch.getLastVersion(), batch.toByteArray(), 0, batch.getSerializedSize());
+  }
+
+  /** Adds the {@link NoticeBatch} that is encoded in {@code source}. */
+  public void addNotices(long lastVersion, byte[] source, int offset, int length) {
+    writer.writeVarint(NOTICES).writeVarint(lastVersion).writeVarint(length);
+    writer.writeRaw(source, offset, length);
   }
 
   /** Records that the leader has not applied the last {@code versionCount} versions yet. */
@@ -165,6 +195,7 @@ public final class ShardEntry {
           int length = reader.readInt();
           store.putRecommit(hash, validatedRevision, payload, reader.skip(length), length);
         }
+        case PUT_FACT_KEEPING_VALUE -> store.putKeepingValue(reader.readLong(), reader.readBytes());
         case DELETE_FACT -> store.deleteFact(reader.readLong());
         case ADD_WORD -> store.addWord(reader.readBytes());
         case ADD_SEGMENT -> store.addSegment(reader.readLong(), reader.readBytes());

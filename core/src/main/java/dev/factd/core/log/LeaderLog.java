@@ -4,11 +4,10 @@ import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.RecordBuffer;
+import dev.factd.core.fact.RecordView;
 import dev.factd.core.fact.ShardEntry;
 import dev.factd.core.wire.FactAnnotations;
-import dev.factd.protocol.Notice;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,14 +53,10 @@ public final class LeaderLog {
   private record Callback(Runnable onApplied, Runnable onLeaderStop) {}
 
   private static final class Batch {
-    final LongArrayList hashes = new LongArrayList();
     final List<Callback> callbacks = new ArrayList<>();
     int byteCount;
     boolean isAwaited;
   }
-
-  /** The last write of a fact. A null record is a delete. */
-  private record PendingWrite(@Nullable FactRecord record, Batch batch, boolean changesStatus) {}
 
   private final long term;
   private final TermLoop loop;
@@ -73,7 +68,7 @@ public final class LeaderLog {
   private final CoalescedTask awaitedFlushTimer;
   private final ShardEntry entry = new ShardEntry();
   private final NoticeBatcher notices;
-  private final Long2ObjectOpenHashMap<PendingWrite> pendingWrites = new Long2ObjectOpenHashMap<>();
+  private final PendingWrites pendingWrites;
   private final ArrayDeque<Batch> batchesInFlight = new ArrayDeque<>();
   private Batch openBatch = new Batch();
   private long bytesInFlight;
@@ -95,6 +90,7 @@ public final class LeaderLog {
     this.ordinal = store.getLastOrdinal(term);
     this.appender = appender;
     this.listener = listener;
+    this.pendingWrites = new PendingWrites(store, entry);
     this.notices = new NoticeBatcher(shard, store.getOutbox());
     this.flush = new CoalescedTask(loop, this::flushEntry);
     this.awaitedFlushTimer = new CoalescedTask(loop, this::queueFlush);
@@ -104,8 +100,12 @@ public final class LeaderLog {
 
   /** Returns the fact as it will be once everything written so far has applied. */
   public @Nullable FactRecord getLatest(long hash) {
-    PendingWrite pending = pendingWrites.get(hash);
-    return pending != null ? pending.record() : store.get(hash);
+    return pendingWrites.getLatest(hash);
+  }
+
+  /** Like {@link #getLatest}, but the result may be {@code buffer}. */
+  public @Nullable RecordView readLatest(long hash, RecordBuffer buffer) {
+    return pendingWrites.readLatest(hash, buffer);
   }
 
   /** Like {@link #getLatest} for each hash, with overlapping cache misses. Omits absent facts. */
@@ -122,21 +122,20 @@ public final class LeaderLog {
   }
 
   public boolean isPending(long hash) {
-    return pendingWrites.containsKey(hash);
+    return pendingWrites.contains(hash);
   }
 
   /** Like {@link #isPending}, but false if only {@link #writeAnnotations} is pending. */
   public boolean hasPendingStatusChange(long hash) {
-    PendingWrite pending = pendingWrites.get(hash);
-    return pending != null && pending.changesStatus();
+    return pendingWrites.hasStatusChange(hash);
   }
 
   public int getPendingCount() {
-    return pendingWrites.size();
+    return pendingWrites.getHashes().size();
   }
 
   public long countPending(LongPredicate hashFilter) {
-    return pendingWrites.keySet().longStream().filter(hashFilter).count();
+    return pendingWrites.getHashes().longStream().filter(hashFilter).count();
   }
 
   public boolean isFull() {
@@ -156,47 +155,42 @@ public final class LeaderLog {
     return notices.getNextVersion();
   }
 
-  /** Writes a fact, with the notice for its new version if it has one, in the same entry. */
-  public void writeFact(long hash, @Nullable FactRecord record, Notice.@Nullable Builder notice) {
-    writeRecord(hash, record, notice, true);
+  /**
+   * Replaces {@code latest} by a commit with the version {@link #getNextVersion}, and its notice.
+   */
+  public void writeCommit(RecordView latest, RecordView commit) {
+    openEntry();
+    pendingWrites.putCommit(latest, commit);
+    notices.addCommit(commit);
+    onWrite(commit.getHash());
   }
 
-  /** Like {@link #writeFact}, for a {@link FactStore.Listener#onRecommit recommit}. */
-  public void writeRecommit(FactRecord record, Notice.Builder notice) {
-    openEntry().putRecommit(record.getHash(), record);
-    addPendingWrite(record.getHash(), record, notice, true);
+  /** Writes a definition or a stale mark, which has no notice. */
+  public void writeFact(RecordView record) {
+    writeRecord(record, true);
   }
 
   /** Replaces the annotations of {@code latest}, which must be stale, and gives it a stale mark. */
   public void writeAnnotations(FactRecord latest, FactAnnotations annotations) {
-    long hash = latest.getHash();
-    writeRecord(hash, latest.withAnnotations(annotations), null, hasPendingStatusChange(hash));
+    writeRecord(latest.withAnnotations(annotations), hasPendingStatusChange(latest.getHash()));
   }
 
-  private void writeRecord(
-      long hash,
-      @Nullable FactRecord record,
-      Notice.@Nullable Builder notice,
-      boolean changesStatus) {
-    if (record == null) {
-      openEntry().deleteFact(hash);
-    } else {
-      openEntry().putFact(hash, record);
-    }
-    addPendingWrite(hash, record, notice, changesStatus);
+  /** Deletes a fact, with a notice of the root log's {@code revision}. */
+  public void deleteFact(RecordView latest, long revision) {
+    openEntry();
+    pendingWrites.deleteFact(latest.getHash());
+    notices.addDelete(latest, revision);
+    onWrite(latest.getHash());
   }
 
-  private void addPendingWrite(
-      long hash,
-      @Nullable FactRecord record,
-      Notice.@Nullable Builder notice,
-      boolean changesStatus) {
-    if (notice != null) {
-      notices.addNotice(notice, record);
-    }
-    openBatch.hashes.add(hash);
-    pendingWrites.put(hash, new PendingWrite(record, openBatch, changesStatus));
-    if (listener.isAwaited(hash)) {
+  private void writeRecord(RecordView record, boolean changesStatus) {
+    openEntry();
+    pendingWrites.putFact(record, changesStatus);
+    onWrite(record.getHash());
+  }
+
+  private void onWrite(long hash) {
+    if (!openBatch.isAwaited && listener.isAwaited(hash)) {
       expediteEntry();
     }
   }
@@ -213,13 +207,9 @@ public final class LeaderLog {
     if (record == null || !mayBeCached(record) || store.isCurrent(record)) {
       return false;
     }
-    writeFact(
-        hash,
-        record.withWithdrawal(getNextVersion()),
-        Notice.newBuilder()
-            .setKeyBytes(record.getKey())
-            .setRevision(revision)
-            .setIsWithdrawn(true));
+    FactRecord withdrawn = record.withWithdrawal(getNextVersion());
+    writeRecord(withdrawn, true);
+    notices.addWithdrawal(withdrawn, revision);
     return true;
   }
 
@@ -248,8 +238,7 @@ public final class LeaderLog {
 
   /** Appends the pending write of a fact without delay, because a lookup or a repair needs it. */
   public void expedite(long hash) {
-    PendingWrite pending = pendingWrites.get(hash);
-    if (pending != null && pending.batch() == openBatch) {
+    if (pendingWrites.isInOpenEntry(hash)) {
       expediteEntry();
     }
   }
@@ -315,6 +304,7 @@ public final class LeaderLog {
     openBatch.byteCount = payload.length;
     bytesInFlight += payload.length;
     batchesInFlight.add(openBatch);
+    pendingWrites.sealEntry(payload);
     openBatch = new Batch();
     appender.accept(payload);
   }
@@ -322,14 +312,7 @@ public final class LeaderLog {
   public void onEntryApplied() {
     Batch batch = batchesInFlight.remove();
     bytesInFlight -= batch.byteCount;
-    for (int index = 0; index < batch.hashes.size(); index++) {
-      long hash = batch.hashes.getLong(index);
-      PendingWrite pending = pendingWrites.get(hash);
-      if (pending != null && pending.batch() == batch) {
-        pendingWrites.remove(hash);
-        listener.onFactApplied(hash);
-      }
-    }
+    pendingWrites.removeFirstEntry(listener::onFactApplied);
     batch.callbacks.forEach(callback -> callback.onApplied().run());
     listener.onEntryApplied();
     queueFlush();

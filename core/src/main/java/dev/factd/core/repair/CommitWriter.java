@@ -3,9 +3,9 @@ package dev.factd.core.repair;
 import com.google.protobuf.ByteString;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.fact.CommitHeader;
 import dev.factd.core.fact.FactRecord;
-import dev.factd.core.fact.InputRef;
-import dev.factd.core.fact.RecordEncoder;
+import dev.factd.core.fact.InputList;
 import dev.factd.core.inspect.RepairStatistics;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.memory.MemoryAdmission;
@@ -17,8 +17,6 @@ import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.MemorySize;
 import dev.factd.protocol.LeaderStatus;
-import dev.factd.protocol.Notice;
-import java.util.List;
 
 /** Validates the closure of a result, and logs it as the fact's next version. */
 final class CommitWriter {
@@ -82,18 +80,20 @@ final class CommitWriter {
     boolean isUnchanged =
         stored.hasPublishedValue(value)
             && stored.getValidatedRevision() >= term.evidence().getRecoveryEpoch();
-    RecordEncoder.Commit commit =
-        new RecordEncoder.Commit(
+    CommitHeader header =
+        new CommitHeader(
             version,
             isUnchanged ? stored.getValueVersion() : version,
             computation.getDepth(),
             revision,
             term.number(),
             counter,
-            value,
-            closure,
-            computation.getInputRefs());
-    FactRecord record = term.encoder().commit(stored, commit);
+            term.loop().getWallClockMillis(),
+            task.function.getVersion());
+    builder.addClosure(closure);
+    InputList inputs = InputList.of(computation.getInputRefs());
+    FactRecord record =
+        term.encoder().encodeCommit(stored, header, value, builder, inputs).toRecord();
     MemorySize addedSize = computeGrowth(stored, record, encoding, isWide);
     if (addedSize.getTotalBytes() > 0) {
       MemoryAdmission.Refusal refusal =
@@ -105,16 +105,7 @@ final class CommitWriter {
     if (isWide) {
       index.addSegment(segmentId, encoding);
     }
-    Notice.Builder notice =
-        Notice.newBuilder()
-            .setKeyBytes(record.getKey())
-            .setRevision(revision)
-            .setIsUnchanged(isUnchanged);
-    if (!stored.hasStaleMark() && hasSameDependencies(stored, record, commit.inputs())) {
-      term.log().writeRecommit(record, notice);
-    } else {
-      term.log().writeFact(task.hash, record, notice);
-    }
+    term.log().writeCommit(stored, record);
     if (addedSize.getTotalBytes() > 0) {
       Runnable endStep = () -> admission.endStep(addedSize);
       term.log().addCallback(endStep, endStep);
@@ -150,21 +141,6 @@ final class CommitWriter {
     return growth.getTotalBytes() <= MemoryAdmission.RESERVED_COMMIT_BYTES
         ? MemorySize.ZERO
         : growth;
-  }
-
-  /** Whether both commits need the same postings in the reverse index. */
-  private static boolean hasSameDependencies(
-      FactRecord stored, FactRecord next, List<InputRef> nextInputs) {
-    List<InputRef> storedInputs = stored.getInputs();
-    if (!stored.isCommitted() || storedInputs.size() != nextInputs.size()) {
-      return false;
-    }
-    for (int position = 0; position < nextInputs.size(); position++) {
-      if (storedInputs.get(position).getHash() != nextInputs.get(position).getHash()) {
-        return false;
-      }
-    }
-    return stored.getListedClosure().hasSameHashes(next.getListedClosure());
   }
 
   void fillStatus(LeaderStatus.Builder status) {

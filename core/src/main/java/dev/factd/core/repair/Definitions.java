@@ -14,7 +14,6 @@ import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
-import dev.factd.protocol.Notice;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +80,7 @@ public final class Definitions {
           continue; // The call took effect before that delete.
         }
         FactRecord record = term.encoder().create(hash, definition, definitionRevision);
-        replaceFact(hash, record, null);
+        replaceFact(record);
         staleFacts.checkFact(record, StaleFinder.DEFINITION_KEY);
         response.setCreatedCount(response.getCreatedCount() + 1);
       } else if (!existing.getDefinition().equals(withoutHints(definition))) {
@@ -208,7 +207,7 @@ public final class Definitions {
           record == null
               ? term.encoder().create(hash, definition, row.valueVersion())
               : term.encoder().redefine(record, definition, row.valueVersion());
-      replaceFact(hash, next, null);
+      replaceFact(next);
       staleFacts.checkFact(next, StaleFinder.DEFINITION_KEY);
     } else if (record != null) {
       deleteFact(record, row.valueVersion());
@@ -216,9 +215,8 @@ public final class Definitions {
   }
 
   private void deleteFact(FactRecord record, long revision) {
-    Notice.Builder notice =
-        Notice.newBuilder().setKeyBytes(record.getKey()).setRevision(revision).setIsDeleted(true);
-    replaceFact(record.getHash(), null, notice);
+    cancelRepair(record.getHash());
+    term.log().deleteFact(record, revision);
   }
 
   private static Definition parseDefinition(RootRecord row) {
@@ -229,13 +227,16 @@ public final class Definitions {
     }
   }
 
-  private void replaceFact(
-      long hash, @Nullable FactRecord record, Notice.@Nullable Builder notice) {
+  private void replaceFact(FactRecord record) {
+    cancelRepair(record.getHash());
+    term.log().writeFact(record);
+  }
+
+  private void cancelRepair(long hash) {
     Task task = tasks.get(hash);
     if (task != null) {
       leases.cancelTask(task);
     }
     staleFacts.removeRow(hash);
-    term.log().writeFact(hash, record, notice);
   }
 }

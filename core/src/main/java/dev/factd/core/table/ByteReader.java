@@ -6,12 +6,23 @@ import java.util.Arrays;
 
 /** Reads what {@link ByteWriter} wrote. The array is never modified, so slices may share it. */
 public final class ByteReader {
-  private final byte[] bytes;
+  private byte[] bytes;
   private int position;
 
   public ByteReader(byte[] bytes, int position) {
     this.bytes = bytes;
     this.position = position;
+  }
+
+  /** Continues at {@code newPosition} of another array. */
+  public ByteReader wrap(byte[] newBytes, int newPosition) {
+    bytes = newBytes;
+    position = newPosition;
+    return this;
+  }
+
+  public byte[] getArray() {
+    return bytes;
   }
 
   public static long readLongAt(byte[] bytes, int offset) {
@@ -27,11 +38,13 @@ public final class ByteReader {
   }
 
   public long readVarint() {
+    int offset = position;
     long value = 0;
     for (int shift = 0; ; shift += 7) {
-      byte next = bytes[position++];
+      byte next = bytes[offset++];
       value |= (long) (next & 0x7F) << shift;
       if (next >= 0) {
+        position = offset;
         return value;
       }
     }
@@ -49,10 +62,14 @@ public final class ByteReader {
   public int skip(int count) {
     int start = position;
     if (count < 0 || count > bytes.length - start) {
-      throw new IndexOutOfBoundsException("count " + count + " at position " + start);
+      throw createBoundsError(count, start);
     }
     position += count;
     return start;
+  }
+
+  private static IndexOutOfBoundsException createBoundsError(int count, int start) {
+    return new IndexOutOfBoundsException("count " + count + " at position " + start);
   }
 
   public byte[] readBytes() {

@@ -1,6 +1,7 @@
 package dev.factd.core.table;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -13,10 +14,23 @@ public final class ByteWriter {
 
   private static final int INITIAL_CAPACITY = 256;
 
-  private byte[] bytes = new byte[INITIAL_CAPACITY];
+  private byte[] bytes;
   private int length;
   // Each shard has several writers, which must not all keep the capacity for a large value.
   private boolean hasGrownForLargeValue;
+
+  public ByteWriter() {
+    this(INITIAL_CAPACITY);
+  }
+
+  public ByteWriter(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  /** Returns the buffer itself, which the next write may replace or overwrite. */
+  public byte[] getArray() {
+    return bytes;
+  }
 
   public int getLength() {
     return length;
@@ -28,12 +42,58 @@ public final class ByteWriter {
 
   public ByteWriter writeVarint(long value) {
     reserve(10);
+    length = putVarint(bytes, length, value);
+    return this;
+  }
+
+  /** Returns the offset after the varint. */
+  private static int putVarint(byte[] array, int offset, long value) {
+    int position = offset;
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
-      bytes[length++] = (byte) (rest | 0x80);
+      array[position++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    bytes[length++] = (byte) rest;
+    array[position] = (byte) rest;
+    return position + 1;
+  }
+
+  /** Starts bytes whose length precedes them. Returns the argument of {@link #endBytes}. */
+  public int beginBytes() {
+    return skip(1) + 1;
+  }
+
+  /** Inserts the length of what was written since {@link #beginBytes} returned {@code start}. */
+  public ByteWriter endBytes(int start) {
+    int count = length - start;
+    int shift = CodedOutputStream.computeUInt32SizeNoTag(count) - 1;
+    if (shift > 0) {
+      skip(shift);
+      System.arraycopy(bytes, start, bytes, start + shift, count);
+    }
+    putVarint(bytes, start - 1, count);
+    return this;
+  }
+
+  /** Adds {@code count} bytes that the caller sets in {@link #getArray}. Returns their offset. */
+  public int skip(int count) {
+    reserve(count);
+    length += count;
+    return length - count;
+  }
+
+  /** Drops the bytes after the first {@code newLength}. */
+  public void truncate(int newLength) {
+    length = newLength;
+  }
+
+  /** Empties the buffer, and releases a large capacity. */
+  public ByteWriter clear() {
+    length = 0;
+    if (bytes.length > MemorySize.HUGE_ARRAY_BYTES) {
+      hasGrownForLargeValue = false;
+      bytes = new byte[INITIAL_CAPACITY];
+    }
     return this;
   }
 
@@ -76,9 +136,13 @@ public final class ByteWriter {
 
   private void reserve(int count) {
     if (bytes.length - length < count) {
-      hasGrownForLargeValue |= count >= MemorySize.HUGE_ARRAY_BYTES;
-      // The few bytes that follow a large value should not double the capacity.
-      bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, length + count + count / 64));
+      grow(count);
     }
+  }
+
+  private void grow(int count) {
+    hasGrownForLargeValue |= count >= MemorySize.HUGE_ARRAY_BYTES;
+    // The few bytes that follow a large value should not double the capacity.
+    bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, length + count + count / 64));
   }
 }

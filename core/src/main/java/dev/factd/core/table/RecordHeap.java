@@ -188,6 +188,19 @@ final class RecordHeap {
     return bytes;
   }
 
+  /** Returns the array's length, and copies it if it fits into {@code destination}. */
+  int load(long handle, byte[] destination) {
+    if (handle < 0) {
+      return Integer.MAX_VALUE;
+    }
+    int length = getLength(handle);
+    if (length <= destination.length) {
+      MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, getAddress(handle), destination, 0, length);
+    }
+    Reference.reachabilityFence(this);
+    return length;
+  }
+
   /**
    * Starts to load the first cache lines of records whose heaps the caller keeps reachable. The
    * loop is short, so that many of its misses overlap.

@@ -98,6 +98,32 @@ public final class RecordTable {
     }
   }
 
+  /**
+   * Copies a record to the start of {@code destination} and returns its length, or 0 if it is
+   * absent. A result above the length of {@code destination} means that nothing was copied.
+   */
+  public int read(long hash, byte[] destination) {
+    long stamp = freeLock.tryOptimisticRead();
+    int length = load(hash, destination);
+    if (freeLock.validate(stamp)) {
+      return length;
+    }
+    stamp = freeLock.readLock();
+    try {
+      return load(hash, destination);
+    } finally {
+      freeLock.unlockRead(stamp);
+    }
+  }
+
+  private int load(long hash, byte[] destination) {
+    Object pin = NativeMemory.pinMemory();
+    long handle = handles.get(hash);
+    int length = handle == 0 ? 0 : heap.load(handle, destination);
+    Reference.reachabilityFence(pin);
+    return length;
+  }
+
   /** See {@link LongTable#prefetch}. */
   public void prefetchSlot(long hash) {
     handles.prefetch(hash);

@@ -9,6 +9,7 @@ import dev.factd.core.fact.Dictionary;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.fact.RecordEncoder;
+import dev.factd.core.fact.TestCommit;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Definition;
 import java.util.List;
@@ -34,9 +35,10 @@ class InputGraphTest {
     ClosureBuilder closure = new ClosureBuilder();
     closure.addEntry(hash, 0);
     inputs.forEach(input -> closure.addEntry(input.getHash(), 0));
-    return encoder.commit(
+    return TestCommit.encode(
+        encoder,
         encoder.create(hash, Definition.newBuilder().setKey(key).setFunction("price").build(), 0),
-        new RecordEncoder.Commit(
+        new TestCommit(
             version, version, 1, 1, 1, 1, ByteString.EMPTY, closure.takeClosure(), inputs));
   }
 }

@@ -8,11 +8,15 @@ import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.FactAnnotations;
 import dev.factd.protocol.Definition;
+import dev.factd.protocol.Notice;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -65,14 +69,16 @@ class FactRecordTest {
     builder.addEntry(KeyHash.of(KeyHash.FUNCTION, "cost"), 0);
     builder.addSegment(KeyHash.of(KeyHash.SEGMENT, "wide"));
     byte[] closure = builder.takeBytes();
-    RecordEncoder.Commit commit =
-        new RecordEncoder.Commit(
+    TestCommit commit =
+        new TestCommit(
             version, 1, 2, 3, 4, 5, ByteString.copyFrom(value), new Closure(closure, 0), inputs);
     Definition redefinition = definition.toBuilder().setFunction("discount").build();
 
     FactRecord record =
         encoder.redefine(
-            encoder.commit(encoder.create(HASH, definition, 6), commit), redefinition, 7);
+            TestCommit.encode(encoder, encoder.create(HASH, definition, 6), commit),
+            redefinition,
+            7);
 
     assertThat(record.getDefinition()).isEqualTo(redefinition);
     assertThat(record.hasStaleMark()).isTrue();
@@ -98,6 +104,90 @@ class FactRecordTest {
   }
 
   @Example
+  void commitOfRelease050IsRead() {
+    byte[] bytes =
+        HexFormat.of()
+            .parseHex(
+                "08000771756f74652f310005707269636500060900020c0235340b0100d494241189ccf2f40e0405"
+                    + "0008724ace231e7b0baa0b01020004726174651c0006636f73742f322104");
+    ClosureBuilder builder = new ClosureBuilder();
+    builder.addEntry(KeyHash.of(KeyHash.EVIDENCE, "rate"), 7);
+    builder.addEntry(KeyHash.of(KeyHash.FACT, "cost/2"), 3);
+    builder.addEntry(HASH, 0);
+    builder.addEntry(KeyHash.of(KeyHash.FUNCTION, "price"), 11);
+    ByteString expectedClosure = builder.takeClosure().toByteString();
+
+    FactRecord record = new FactRecord(HASH, bytes, Dictionary.EMPTY);
+
+    assertThat(builder.expandClosure(record).toByteString()).isEqualTo(expectedClosure);
+    assertThat(record.getInputs()).map(InputRef::getKeyText).containsExactly("rate", "cost/2");
+    assertThat(record.getTokenCounter()).isEqualTo(5);
+    assertThat(record.getCommitTimeMillis()).isZero();
+    assertThat(record.getFunctionVersion()).isZero();
+  }
+
+  @Example
+  void noticeHasTheFieldsOfTheCommit() {
+    FactRecord stored = encoder.create(HASH, Definition.newBuilder().setKey("quote/1").build(), 6);
+    CommitHeader header = new CommitHeader(9, 8, 1, 12, 4, 5, 1_800_000_000_000L, 3);
+    InputRef input = createInput(KeyHash.FACT, "cost/2").withVersion(7, false);
+    ByteString value = ByteString.copyFromUtf8("v".repeat(200));
+
+    RecordView record =
+        encoder.encodeCommit(
+            stored, header, value, new ClosureBuilder(), InputList.of(List.of(input)));
+
+    Notice expected =
+        Notice.newBuilder()
+            .setKey("quote/1")
+            .setVersion(9)
+            .setRevision(12)
+            .setIsUnchanged(true)
+            .setCommitTimeMs(1_800_000_000_000L)
+            .setFunctionVersion(3)
+            .build();
+    assertThat(Notices.describeCommit(record, false)).isEqualTo(expected);
+    assertThat(Notices.describeCommit(record, true))
+        .isEqualTo(expected.toBuilder().setValue(value).addInputs(input.toVersionedKey()).build());
+  }
+
+  @Example
+  void bucketsOfAFunctionShareOneWord() {
+    FactRecord stored = encoder.create(HASH, Definition.newBuilder().setKey("quote/1").build(), 6);
+    ClosureBuilder builder = new ClosureBuilder();
+    Set<Integer> wordCounts = new HashSet<>();
+    for (long bucket = 0; bucket <= 1024; bucket++) {
+      long entryHash = KeyHash.of(KeyHash.FUNCTION, "price") ^ (bucket << 2);
+      builder.addEntry(entryHash, 1L << 60);
+      RecordView record =
+          encoder.encodeCommit(
+              stored,
+              new CommitHeader(1, 1, 1, 1, 1, 1, 1, 1),
+              ByteString.EMPTY,
+              builder,
+              new InputList());
+
+      Closure closure = builder.expandClosure(record);
+      assertThat(closure.getHash(0)).isEqualTo(entryHash);
+      assertThat(Closure.decodeVersion(closure.readVersions().readVarint())).isEqualTo(1L << 60);
+      wordCounts.add(record.getDictionary().getSize());
+    }
+
+    assertThat(wordCounts).hasSize(1);
+  }
+
+  @Property(tries = 5000, seed = "4")
+  void recordHasOnlyItsOwnKey(
+      @ForAll @Chars({'a', '/', '0', '1'}) @StringLength(max = 4) String key,
+      @ForAll @Chars({'a', '/', '0', '1'}) @StringLength(max = 4) String otherKey) {
+    FactRecord record = encoder.create(HASH, Definition.newBuilder().setKey(key).build(), 0);
+
+    assertThat(record.hasKey(key.getBytes(StandardCharsets.UTF_8))).isTrue();
+    assertThat(record.hasKey(otherKey.getBytes(StandardCharsets.UTF_8)))
+        .isEqualTo(key.equals(otherKey));
+  }
+
+  @Example
   void keysSurviveAFullDictionary() {
     List<byte[]> words = new ArrayList<>();
     RecordEncoder loggingEncoder = new RecordEncoder(Dictionary.EMPTY, words::add);
@@ -113,9 +203,8 @@ class FactRecordTest {
 
     assertThat(dictionary.getSize()).isEqualTo(3073);
     assertThat(words.getLast()).asString().isEqualTo("late");
-    encodings.forEach(
-        (key, bytes) ->
-            assertThat(new FactRecord(HASH, bytes, dictionary).getKeyText()).isEqualTo(key));
+    encodings.forEach((key, bytes) ->
+        assertThat(new FactRecord(HASH, bytes, dictionary).getKeyText()).isEqualTo(key));
   }
 
   private static InputRef createInput(int kind, String key) {

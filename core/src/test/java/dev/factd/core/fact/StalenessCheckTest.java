@@ -50,9 +50,10 @@ class StalenessCheckTest {
     RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, _ -> {});
     Definition definition = Definition.newBuilder().setKey("quote").setFunction("price").build();
     FactRecord record =
-        encoder.commit(
+        TestCommit.encode(
+            encoder,
             encoder.create(FACT_HASH, definition, 0),
-            new RecordEncoder.Commit(
+            new TestCommit(
                 1, 1, 1, evidence.getRevision(), 1, 1, ByteString.EMPTY, closure, inputs));
     FactRecord remoteCopy = new RecordEncoder(Dictionary.EMPTY, null).copyResult(record);
     FactStore store = new FactStore(evidence, new DiscardingNoticeLog());
@@ -104,10 +105,10 @@ class StalenessCheckTest {
     Definition definition = Definition.newBuilder().setKey("quote").setFunction("price").build();
     Closure closure = readClosure(evidence, List.of(KeyHash.of(KeyHash.EVIDENCE, "rate")));
     byte[] record =
-        encoder
-            .commit(
+        TestCommit.encode(
+                encoder,
                 encoder.create(FACT_HASH, definition, 0),
-                new RecordEncoder.Commit(1, 1, 1, 1, 1, 1, ByteString.EMPTY, closure, List.of()))
+                new TestCommit(1, 1, 1, 1, 1, 1, ByteString.EMPTY, closure, List.of()))
             .getBytes();
     FactStore store = new FactStore(evidence, new DiscardingNoticeLog());
     store.putFact(FACT_HASH, record, 0, record.length);
@@ -129,14 +130,13 @@ class StalenessCheckTest {
     Closure closure = readClosure(evidence, List.of(FACT_HASH));
     long lostRevision = 200;
     byte[] bytes =
-        encoder
-            .commit(
+        TestCommit.encode(
+                encoder,
                 encoder.create(FACT_HASH, definition, 0),
-                new RecordEncoder.Commit(
-                    1, 1, 1, lostRevision, 1, 1, ByteString.EMPTY, closure, List.of()))
+                new TestCommit(1, 1, 1, lostRevision, 1, 1, ByteString.EMPTY, closure, List.of()))
             .getBytes();
-    // The commits of that release have no flags.
-    bytes[0] = 0;
+    // The commits of that release lack the flag.
+    bytes[0] &= ~RecordView.UNIQUE_REVISION_FLAG;
     FactRecord record = new FactRecord(FACT_HASH, bytes, Dictionary.EMPTY);
     FactRecord copy = encoder.copyResult(record);
     FactStore store = new FactStore(evidence, new DiscardingNoticeLog());

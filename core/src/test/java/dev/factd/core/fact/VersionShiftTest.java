@@ -100,10 +100,9 @@ class VersionShiftTest {
   private FactStore createStoreWithUnconfirmedCommit(long validatedRevision) {
     entry.begin(1, 1);
     Closure closure = new ClosureBuilder().takeClosure();
-    RecordEncoder.Commit commit =
-        new RecordEncoder.Commit(
-            1, 1, 1, validatedRevision, 1, 1, ByteString.EMPTY, closure, List.of());
-    entry.putFact(getHash(1), encoder.commit(createRecord(1), commit));
+    TestCommit commit =
+        new TestCommit(1, 1, 1, validatedRevision, 1, 1, ByteString.EMPTY, closure, List.of());
+    entry.putFact(getHash(1), TestCommit.encode(encoder, createRecord(1), commit));
     entry.addNotices(NoticeBatch.newBuilder().setLastVersion(1).build());
     entry.markUnconfirmed(1);
     return applyToNewStore();

@@ -12,6 +12,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.RecordEncoder;
 import dev.factd.core.fact.ShardEntry;
+import dev.factd.core.fact.TestCommit;
 import dev.factd.core.fact.TestNoticeLog;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.KeyHash;
@@ -165,13 +166,12 @@ class ReplicaIndexTest {
     }
 
     private void logEntry(Consumer<ShardEntry> operation) {
-      logEntries.add(
-          () -> {
-            ShardEntry entry = new ShardEntry();
-            entry.begin(1, ++ordinal);
-            operation.accept(entry);
-            ShardEntry.apply(entry.takeBytes(), 1, store);
-          });
+      logEntries.add(() -> {
+        ShardEntry entry = new ShardEntry();
+        entry.begin(1, ++ordinal);
+        operation.accept(entry);
+        ShardEntry.apply(entry.takeBytes(), 1, store);
+      });
     }
 
     private void logCommit(int fact) {
@@ -184,9 +184,10 @@ class ReplicaIndexTest {
       readKey(getHash(KeyHash.FUNCTION, fact % 3));
       readKey(getHash(KeyHash.EVIDENCE, (fact + random.nextInt(5) / 4) % EVIDENCE_COUNT));
       FactRecord record =
-          encoder.commit(
+          TestCommit.encode(
+              encoder,
               encoder.create(hash, Definition.getDefaultInstance(), 0),
-              new RecordEncoder.Commit(
+              new TestCommit(
                   1,
                   1,
                   1,
@@ -211,7 +212,7 @@ class ReplicaIndexTest {
       FactRecord previous = store.getCopy(record.getHash());
       if (previous != null
           && builder.expandClosure(previous).hasSameHashes(builder.expandClosure(record))) {
-        entry.putRecommit(record.getHash(), record);
+        entry.putRecommit(record);
       } else {
         entry.putFact(record.getHash(), record);
       }

@@ -7,6 +7,7 @@ import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.Dictionary;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.RecordEncoder;
+import dev.factd.core.fact.TestCommit;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Definition;
 import java.util.List;
@@ -46,9 +47,9 @@ class StaleCauseTest {
     }
     RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, null);
     Definition definition = Definition.newBuilder().setKey("quote").setFunction("price").build();
-    return encoder.commit(
+    return TestCommit.encode(
+        encoder,
         encoder.create(KeyHash.of(KeyHash.FACT, "quote"), definition, 1),
-        new RecordEncoder.Commit(
-            1, 1, 1, 1, 1, 1, ByteString.EMPTY, builder.takeClosure(), List.of()));
+        new TestCommit(1, 1, 1, 1, 1, 1, ByteString.EMPTY, builder.takeClosure(), List.of()));
   }
 }

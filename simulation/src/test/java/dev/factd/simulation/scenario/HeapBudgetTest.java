@@ -13,8 +13,10 @@ import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.Put;
@@ -310,7 +312,7 @@ class HeapBudgetTest {
     }
   }
 
-  /** A withdrawal logs the whole record, and the log may have 2 MiB of unapplied entries. */
+  /** A withdrawal logs the inputs, and the log may have 2 MiB of unapplied entries. */
   @Test
   void readersOfAFailedInputAreWithdrawnAsTheLogHasRoom() {
     try (TestCluster context = new TestCluster(1)) {
@@ -324,8 +326,8 @@ class HeapBudgetTest {
               0));
       ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
       worker.commitJob(worker.takeJob());
-      List<String> keys = defineQuotes(context, quoteCount, Key.ofFact("base"));
-      keys.forEach(_ -> context.waitFor(worker.sendResult(createLargeResult(worker.takeJob()))));
+      List<String> keys =
+          commitQuotes(context, worker, quoteCount, appendLongKeys(Key.ofFact("base")));
       setHeapBytes(context, 64 << 20);
       context.putEvidence("rate", 13);
       Job failingJob = worker.takeJob();
@@ -352,6 +354,33 @@ class HeapBudgetTest {
   @Test
   void largeFactsAreRedefinedInStepsThatFitTheLog() {
     assertRewritesFitTheLog(HeapBudgetTest::startRedefinition);
+  }
+
+  @Test
+  void redefinitionLogsNoValue() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<String> keys = defineQuotes(context, 100, Key.ofEvidence("rate"));
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      keys.forEach(_ -> context.waitFor(worker.sendResult(createLargeResult(worker.takeJob()))));
+      worker.close();
+      setHeapBytes(context, 64 << 20);
+      Replica leader = context.getReplica(SHARD_LEADER, TestCluster.SHARD_GROUP);
+      long firstIndex = leader.getLastPosition().index();
+
+      startRedefinition(context, keys);
+      context.runFor(1_000);
+
+      // Each value would fill an entry.
+      assertThat(leader.getLastPosition().index() - firstIndex).isBetween(1L, 3L);
+      LookupRequest request =
+          LookupRequest.newBuilder().addKeys(keys.getLast()).setIncludeStaleValue(true).build();
+      assertThat(
+              context
+                  .waitFor(context.startLookup(0, request, Cancellation.NONE))
+                  .getStaleValue()
+                  .size())
+          .isGreaterThan(VALUE_BYTES);
+    }
   }
 
   @Test
@@ -383,21 +412,19 @@ class HeapBudgetTest {
     List<String> conflictingKeys = new ArrayList<>();
     List<String> expectedKeys = new ArrayList<>();
 
-    assertRewritesFitTheLog(
-        (context, keys) -> {
-          WriteRequest.Builder write = createRedefinition(context, keys);
-          write.getChangesBuilderList().getLast().getRedefineFactBuilder().setFunction("other");
-          expectedKeys.add(keys.getLast());
-          DefineRequest.Builder request = DefineRequest.newBuilder();
-          keys.forEach(key -> request.addDefinitions(context.catalog.getInitialDefinition(key)));
-          var _ =
-              context
-                  .getApi(0)
-                  .write(context.writer.assignWriteId(write))
-                  .thenCompose(_ -> context.getApi(0).define(request.build()))
-                  .thenAccept(
-                      response -> conflictingKeys.addAll(response.getConflictingKeysList()));
-        });
+    assertRewritesFitTheLog((context, keys) -> {
+      WriteRequest.Builder write = createRedefinition(context, keys);
+      write.getChangesBuilderList().getLast().getRedefineFactBuilder().setFunction("other");
+      expectedKeys.add(keys.getLast());
+      DefineRequest.Builder request = DefineRequest.newBuilder();
+      keys.forEach(key -> request.addDefinitions(getDefinitionWithoutHints(context, key)));
+      var _ =
+          context
+              .getApi(0)
+              .write(context.writer.assignWriteId(write))
+              .thenCompose(_ -> context.getApi(0).define(request.build()))
+              .thenAccept(response -> conflictingKeys.addAll(response.getConflictingKeysList()));
+    });
 
     assertThat(conflictingKeys).isEqualTo(expectedKeys);
   }
@@ -458,12 +485,10 @@ class HeapBudgetTest {
       LongAccumulator maxUnappliedCount = new LongAccumulator(Math::max, 0);
 
       context.cluster.crashNode(SHARD_LEADER);
-      context.waitUntil(
-          () -> {
-            replicas.forEach(
-                replica -> maxUnappliedCount.accumulate(countUnappliedEntries(replica)));
-            return replicas.getFirst().getAppliedIndex() > firstIndex + keys.size();
-          });
+      context.waitUntil(() -> {
+        replicas.forEach(replica -> maxUnappliedCount.accumulate(countUnappliedEntries(replica)));
+        return replicas.getFirst().getAppliedIndex() > firstIndex + keys.size();
+      });
 
       assertThat(maxUnappliedCount.get()).isLessThanOrEqualTo(Math.ceilDiv(4 << 20, VALUE_BYTES));
     }
@@ -477,21 +502,44 @@ class HeapBudgetTest {
   private static WriteRequest.Builder createRedefinition(TestCluster context, List<String> keys) {
     WriteRequest.Builder request = WriteRequest.newBuilder();
     for (String key : keys) {
-      request.addChangesBuilder().setRedefineFact(context.catalog.getInitialDefinition(key));
+      request.addChangesBuilder().setRedefineFact(getDefinitionWithoutHints(context, key));
     }
     return request;
+  }
+
+  private static Definition getDefinitionWithoutHints(TestCluster context, String key) {
+    return context.catalog.getInitialDefinition(key).toBuilder().clearInputHints().build();
   }
 
   private static long countUnappliedEntries(Replica replica) {
     return replica.getLastPosition().index() - replica.getAppliedIndex();
   }
 
+  /** Returns inputs that give a record {@link #VALUE_BYTES}, which every write of it logs. */
+  private static List<Key> appendLongKeys(Key first) {
+    return Stream.concat(
+            Stream.of(first),
+            IntStream.range(0, VALUE_BYTES / 1_000)
+                .mapToObj(index -> Key.ofEvidence(index + "k".repeat(1_000))))
+        .toList();
+  }
+
+  private static List<String> commitQuotes(
+      TestCluster context, ManualWorker worker, int count, List<Key> inputs) {
+    List<String> keys = IntStream.range(0, count).mapToObj(index -> "quote/" + index).toList();
+    Program program = TestCluster.createProgram(Integer.MAX_VALUE, 1, inputs.toArray(Key[]::new));
+    for (String key : keys) {
+      context.defineFact(key, program, inputs);
+      worker.commitJob(worker.takeJob());
+    }
+    return keys;
+  }
+
   /** Each record fills an entry, and the log may have 2 MiB of unapplied entries. */
   private static List<String> commitLargeFacts(TestCluster context) {
     context.putEvidence("rate", 1);
-    List<String> keys = defineQuotes(context, 100, Key.ofEvidence("rate"));
     ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
-    keys.forEach(_ -> context.waitFor(worker.sendResult(createLargeResult(worker.takeJob()))));
+    List<String> keys = commitQuotes(context, worker, 100, appendLongKeys(Key.ofEvidence("rate")));
     worker.close();
     setHeapBytes(context, 64 << 20);
     return keys;
@@ -506,11 +554,10 @@ class HeapBudgetTest {
       LongAccumulator maxUnappliedCount = new LongAccumulator(Math::max, 0);
 
       rewriteStarter.accept(context, keys);
-      context.waitUntil(
-          () -> {
-            maxUnappliedCount.accumulate(countUnappliedEntries(leader));
-            return leader.getAppliedIndex() >= firstIndex + keys.size();
-          });
+      context.waitUntil(() -> {
+        maxUnappliedCount.accumulate(countUnappliedEntries(leader));
+        return leader.getAppliedIndex() >= firstIndex + keys.size();
+      });
 
       assertThat(maxUnappliedCount.get()).isEqualTo(Math.ceilDiv(2 << 20, VALUE_BYTES));
       context.runFor(3_000);
