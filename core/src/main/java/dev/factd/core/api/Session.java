@@ -16,6 +16,11 @@ public interface Session<T> {
       sendResponse(response);
     }
 
+    /** Like {@link #sendDeferrableResponse}. */
+    default void sendEncodedResponse(EncodedResponse<R> response, long maxDelayNanos) {
+      sendDeferrableResponse(response.decode(), maxDelayNanos);
+    }
+
     /**
      * Whether the client has read nearly all responses. Leases, inputs and notices are sent only
      * while this is true, so the shards of a node share one limit for each stream.

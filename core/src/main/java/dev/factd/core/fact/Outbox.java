@@ -1,6 +1,5 @@
 package dev.factd.core.fact;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.NoticeBatch;
@@ -150,11 +149,12 @@ public final class Outbox {
    * Returns the first batch that ends after {@code version}, without the notices that a child shard
    * has taken over.
    */
-  public @Nullable NoticeBatch readBatchAfter(long version) {
-    NoticeBatch batch = readStoredBatchAfter(version);
-    return batch == null || batch.getLastVersion() > splitState.lastVersion()
-        ? batch
-        : selectNotices(batch, splitState.map(), splitState.shard());
+  public @Nullable NoticeChunk readBatchAfter(long version) {
+    NoticeChunk chunk = readStoredBatchAfter(version);
+    return chunk == null || chunk.getLastVersion() > splitState.lastVersion()
+        ? chunk
+        : new NoticeChunk(
+            selectNotices(chunk.decode(), splitState.map(), splitState.shard()).toByteArray());
   }
 
   static NoticeBatch selectNotices(NoticeBatch batch, ShardMap map, int shard) {
@@ -228,13 +228,9 @@ public final class Outbox {
     trimLog();
   }
 
-  @Nullable NoticeBatch readStoredBatchAfter(long version) {
+  @Nullable NoticeChunk readStoredBatchAfter(long version) {
     byte[] chunk = log.readChunkAfter(version);
-    try {
-      return chunk == null ? null : NoticeBatch.parseFrom(chunk);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("undecodable notices after version " + version, e);
-    }
+    return chunk == null ? null : new NoticeChunk(chunk);
   }
 
   void appendNotices(long newLastVersion, byte[] encodedBatch) {
@@ -383,11 +379,11 @@ public final class Outbox {
   }
 
   private void writeNotices(DataOutputStream output) throws IOException {
-    NoticeBatch batch = readStoredBatchAfter(0);
+    NoticeChunk batch = readStoredBatchAfter(0);
     while (batch != null && batch.getLastVersion() <= lastVersion) {
       output.writeLong(batch.getLastVersion());
-      output.writeInt(batch.getSerializedSize());
-      output.write(batch.toByteArray());
+      output.writeInt(batch.getBytes().length);
+      output.write(batch.getBytes());
       batch = readStoredBatchAfter(batch.getLastVersion());
     }
     output.writeLong(0);

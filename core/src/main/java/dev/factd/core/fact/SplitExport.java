@@ -5,7 +5,6 @@ import dev.factd.core.table.Pages;
 import dev.factd.core.table.RecordTable;
 import dev.factd.core.wire.SplitCursor;
 import dev.factd.core.wire.SplitPart;
-import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ShardMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
@@ -92,12 +91,12 @@ public final class SplitExport {
   private long addNotices(long afterVersion) {
     long version = afterVersion;
     for (int byteCount = 0; byteCount < MAX_NOTICE_BYTES; ) {
-      NoticeBatch batch = store.getOutbox().readStoredBatchAfter(version);
+      NoticeChunk batch = store.getOutbox().readStoredBatchAfter(version);
       if (batch == null || batch.getLastVersion() > store.getSplitState().lastVersion()) {
         return END_OF_PHASE;
       }
-      operations.addNotices(Outbox.selectNotices(batch, map, child));
-      byteCount += batch.getSerializedSize();
+      operations.addNotices(Outbox.selectNotices(batch.decode(), map, child));
+      byteCount += batch.getBytes().length;
       version = batch.getLastVersion();
     }
     return version;

@@ -10,6 +10,7 @@ import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.NoticeBatcher;
 import dev.factd.core.log.TermLoop;
 import dev.factd.core.memory.HeapBudgets;
+import dev.factd.core.table.ByteWriter;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.SubscriptionStatus;
@@ -57,12 +58,13 @@ public final class NoticeDelivery {
   private final LeadershipCheck leadership;
   private final CoalescedTask step;
   private final Outbox outbox;
+  private final ByteWriter writer = new ByteWriter();
   private final Map<String, NoticeFeed> feeds = new LinkedHashMap<>();
   private final SequencedSet<NoticeFeed> readyFeeds = new LinkedHashSet<>();
   // No event shows that a stream has room again, so each tick tries these feeds.
   private final Set<NoticeFeed> pausedFeeds = new LinkedHashSet<>();
 
-  // Decoded batches by the version that precedes them, so that subscriptions share one copy.
+  // The batches by the version that precedes them, so that subscriptions share one copy.
   private final LoadingCache<Long, StoredBatch> batches;
   private long windowBytes = MAX_WINDOW_BYTES;
   private int sendBudget = MAX_COST_PER_TICK;
@@ -97,7 +99,7 @@ public final class NoticeDelivery {
             .concurrencyLevel(1)
             .maximumWeight(CACHE_BYTES)
             .<Long, StoredBatch>weigher(
-                (_, stored) -> budgets.weighCacheEntry(stored.batch.getSerializedSize()))
+                (_, stored) -> budgets.weighCacheEntry(stored.batch.getBytes().length))
             .build(CacheLoader.from(this::readBatchAfter));
     this.step = new CoalescedTask(loop, this::sendNotices);
     this.loggedNanos = loop.getNanoTime();
@@ -234,6 +236,7 @@ public final class NoticeDelivery {
         boolean hasSent =
             feed.sendBatches(
                 feeds.size() == 1 ? this::readBatchAfter : batches::getUnchecked,
+                writer,
                 lastVersion,
                 NoticeBatcher.BATCH_BYTES,
                 Math.max(MIN_SEND_DELAY_NANOS, 2 * flushIntervalNanos.getAsLong()),

@@ -1,13 +1,15 @@
 package dev.factd.core.notice;
 
+import dev.factd.core.api.EncodedResponse;
 import dev.factd.core.fact.Outbox;
 import dev.factd.core.log.LeaderLog;
+import dev.factd.core.table.ByteWriter;
+import dev.factd.core.table.ProtoFields;
 import dev.factd.protocol.ConsumeResponse;
-import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.SubscriptionStatus;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +28,7 @@ final class NoticeFeed {
 
   private final int shard;
   private final Outbox.Subscription subscription;
+  private final byte[] prefix;
   private final ArrayDeque<SentBatch> unacknowledged = new ArrayDeque<>();
 
   // The consumers that exceeded the timeout, and have acknowledged nothing since.
@@ -52,6 +55,7 @@ final class NoticeFeed {
   NoticeFeed(int shard, Outbox.Subscription subscription, long now) {
     this.shard = shard;
     this.subscription = subscription;
+    prefix = subscription.prefix().getBytes(StandardCharsets.UTF_8);
     assignedNanos = now;
     loggedVersion = subscription.cursor();
     acknowledgedVersion = loggedVersion;
@@ -134,54 +138,49 @@ final class NoticeFeed {
 
   /**
    * Reads about {@code maxBytes} of stored batches, and sends their matching notices together.
-   * Returns whether there were any.
+   * Returns whether there were any. {@code writer} is an empty buffer, and stays so.
    */
   boolean sendBatches(
       LongFunction<StoredBatch> batchAfter,
+      ByteWriter writer,
       long lastVersion,
       int maxBytes,
       long maxDelayNanos,
       long now) {
-    NoticeBatch.Builder batch =
-        NoticeBatch.newBuilder().setShard(shard).setLastVersion(sentVersion);
-    for (int readBytes = 0; readBytes < maxBytes && batch.getLastVersion() < lastVersion; ) {
-      StoredBatch shared = batchAfter.apply(batch.getLastVersion());
-      NoticeBatch stored = shared.batch;
-      readBytes += stored.getSerializedSize();
-      List<Notice> notices =
-          shared.mayHavePrefix(subscription.prefix()) ? selectNotices(stored) : List.of();
-      if (!notices.isEmpty() && !hasWaitingNotice) {
+    for (int readBytes = 0; readBytes < maxBytes && sentVersion < lastVersion; ) {
+      StoredBatch stored = batchAfter.apply(sentVersion);
+      readBytes += stored.batch.getBytes().length;
+      int previousLength = writer.getLength();
+      boolean hasMatch =
+          stored.mayHavePrefix(subscription.prefix())
+              && stored.batch.copyNotices(prefix, subscription.includesValues(), writer);
+      if (hasMatch && !hasWaitingNotice) {
         hasWaitingNotice = true;
         progressNanos = now;
       }
-      needsConsumer = consumer == null && !notices.isEmpty();
-      needsRoom = consumer != null && !notices.isEmpty() && !consumer.sink.hasRoom();
+      needsConsumer = consumer == null && hasMatch;
+      needsRoom = consumer != null && hasMatch && !consumer.sink.hasRoom();
       if (needsConsumer || needsRoom) {
+        writer.truncate(previousLength);
         break;
       }
-      batch.addAllNotices(notices).setLastVersion(stored.getLastVersion());
+      sentVersion = stored.batch.getLastVersion();
     }
-    sentVersion = batch.getLastVersion();
-    if (consumer != null && batch.getNoticesCount() > 0) {
-      ConsumeResponse response = ConsumeResponse.newBuilder().addBatches(batch).build();
+    boolean hasNotices = writer.getLength() > 0;
+    if (consumer != null && hasNotices) {
+      ProtoFields.writeVarint(writer, NoticeBatch.SHARD_FIELD_NUMBER, shard);
+      ProtoFields.writeVarint(writer, NoticeBatch.LAST_VERSION_FIELD_NUMBER, sentVersion);
+      EncodedResponse<ConsumeResponse> response =
+          EncodedResponse.of(
+              ConsumeResponse.getDefaultInstance(),
+              ConsumeResponse.BATCHES_FIELD_NUMBER,
+              writer.takeBytes());
       unacknowledged.add(new SentBatch(sentVersion, response.getSerializedSize()));
       unacknowledgedBytes += response.getSerializedSize();
-      consumer.sink.sendDeferrableResponse(response, maxDelayNanos);
+      consumer.sink.sendEncodedResponse(response, maxDelayNanos);
     }
-    return batch.getNoticesCount() > 0;
-  }
-
-  private List<Notice> selectNotices(NoticeBatch stored) {
-    List<Notice> selected = new ArrayList<>();
-    for (Notice notice : stored.getNoticesList()) {
-      if (subscription.prefix().isEmpty() || notice.getKey().startsWith(subscription.prefix())) {
-        selected.add(
-            notice.hasValue() && !subscription.includesValues()
-                ? notice.toBuilder().clearValue().clearInputs().build()
-                : notice);
-      }
-    }
-    return selected;
+    writer.clear();
+    return hasNotices;
   }
 
   /**

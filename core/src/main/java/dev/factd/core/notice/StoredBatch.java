@@ -1,20 +1,20 @@
 package dev.factd.core.notice;
 
+import dev.factd.core.fact.NoticeChunk;
 import dev.factd.protocol.Notice;
-import dev.factd.protocol.NoticeBatch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A decoded batch of the outbox, which all subscriptions share. Runs on the shard loop. */
+/** A batch of the outbox, which all subscriptions share. Runs on the shard loop. */
 final class StoredBatch {
   /** Sorting the keys costs about this many scans. */
   private static final int MAX_SCAN_COUNT = 16;
 
-  final NoticeBatch batch;
+  final NoticeChunk batch;
   private int scanCount;
   private String @Nullable [] sortedKeys;
 
-  StoredBatch(NoticeBatch batch) {
+  StoredBatch(NoticeChunk batch) {
     this.batch = batch;
   }
 
@@ -25,7 +25,10 @@ final class StoredBatch {
     }
     if (sortedKeys == null) {
       sortedKeys =
-          batch.getNoticesList().stream().map(Notice::getKey).sorted().toArray(String[]::new);
+          batch.decode().getNoticesList().stream()
+              .map(Notice::getKey)
+              .sorted()
+              .toArray(String[]::new);
     }
     int index = Arrays.binarySearch(sortedKeys, prefix);
     return index >= 0 || (~index < sortedKeys.length && sortedKeys[~index].startsWith(prefix));

@@ -90,7 +90,8 @@ class ShardDecodingTest {
     sample.definitions.forEach(
         (hash, definition) -> assertThat(store.get(hash).getDefinition()).isEqualTo(definition));
     for (NoticeBatch batch : sample.batches) {
-      assertThat(store.getOutbox().readBatchAfter(batch.getLastVersion() - 1)).isEqualTo(batch);
+      assertThat(store.getOutbox().readBatchAfter(batch.getLastVersion() - 1).decode())
+          .isEqualTo(batch);
     }
     assertThat(store.getOutbox().getSubscriptions().values())
         .containsExactly(new Outbox.Subscription("caché", 1, "quote/", true, 0));

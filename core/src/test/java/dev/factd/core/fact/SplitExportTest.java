@@ -38,7 +38,7 @@ class SplitExportTest {
 
     importParts(createFrozenParent(notices.build()), child);
 
-    assertThat(child.getOutbox().readBatchAfter(0).getNoticesList())
+    assertThat(child.getOutbox().readBatchAfter(0).decode().getNoticesList())
         .isNotEmpty()
         .isEqualTo(movedNotices);
     assertThat(child.getOutbox().getLastVersion()).isEqualTo(EPOCH);

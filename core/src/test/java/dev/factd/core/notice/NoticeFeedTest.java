@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
+import dev.factd.core.fact.NoticeChunk;
 import dev.factd.core.fact.Outbox;
+import dev.factd.core.table.ByteWriter;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ConsumerHello;
 import dev.factd.protocol.Notice;
@@ -52,10 +54,13 @@ class NoticeFeedTest {
     feed.sendBatches(
         version ->
             new StoredBatch(
-                NoticeBatch.newBuilder()
-                    .addNotices(Notice.getDefaultInstance())
-                    .setLastVersion(version + 1)
-                    .build()),
+                new NoticeChunk(
+                    NoticeBatch.newBuilder()
+                        .addNotices(Notice.getDefaultInstance())
+                        .setLastVersion(version + 1)
+                        .build()
+                        .toByteArray())),
+        new ByteWriter(),
         2,
         1,
         0,

@@ -1,6 +1,9 @@
 package dev.factd.server.grpc;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
+import dev.factd.core.api.EncodedResponse;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
 import dev.factd.server.security.AccessDeniedException;
@@ -162,6 +165,11 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
     }
   }
 
+  @Override
+  public void sendEncodedResponse(EncodedResponse<R> response, long maxDelayNanos) {
+    sendDeferrableResponse(response.toOpaqueMessage(), maxDelayNanos);
+  }
+
   private void submitResponse(R response) {
     long previousByteCount = unsentByteCount.getAndAdd(response.getSerializedSize());
     if (isPaced ? previousByteCount > MAX_UNSENT_BYTES : exceedsShare(previousByteCount, 1)) {
@@ -258,14 +266,30 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
     R first = unsentResponses.remove();
     int byteCount = first.getSerializedSize();
     Message.Builder merged = null;
+    R opaque = first;
     while (!unsentResponses.isEmpty()
-        && unsentResponses.element().getSerializedSize() <= MAX_MERGED_BYTES - byteCount) {
+        && unsentResponses.element().getSerializedSize() <= MAX_MERGED_BYTES - byteCount
+        && !wouldOvertake(unsentResponses.element(), opaque)) {
       R next = unsentResponses.remove();
+      opaque = next.getUnknownFields().isEmpty() ? opaque : next;
       byteCount += next.getSerializedSize();
       merged = (merged == null ? first.toBuilder() : merged).mergeFrom(next);
     }
     unsentByteCount.addAndGet(-byteCount);
     return merged == null ? first : (R) merged.build();
+  }
+
+  /** A message serializes the fields of an {@link EncodedResponse} after all others. */
+  private boolean wouldOvertake(R next, R opaque) {
+    UnknownFieldSet opaqueFields = opaque.getUnknownFields();
+    if (!opaqueFields.isEmpty() && next.getUnknownFields().isEmpty()) {
+      for (FieldDescriptor field : next.getDescriptorForType().getFields()) {
+        if (opaqueFields.hasField(field.getNumber()) && next.getRepeatedFieldCount(field) > 0) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void readNextRequest() {

@@ -11,6 +11,7 @@ import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import dev.factd.core.api.EncodedResponse;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
@@ -288,11 +289,10 @@ final class GrpcServerTest {
     await()
         .atMost(Duration.ofSeconds(30))
         .ignoreExceptions()
-        .until(
-            () -> {
-              var further = stub.streamLookups();
-              return further.write(createLookup(0, 1)) && further.read().getResultsCount() == 1;
-            });
+        .until(() -> {
+          var further = stub.streamLookups();
+          return further.write(createLookup(0, 1)) && further.read().getResultsCount() == 1;
+        });
   }
 
   @Test
@@ -313,10 +313,8 @@ final class GrpcServerTest {
     int leaseCount = 5_000;
     for (int shard : IntStream.range(0, threadCount).toArray()) {
       Thread.ofPlatform()
-          .start(
-              () ->
-                  IntStream.range(0, leaseCount)
-                      .forEach(index -> sendLease(shard, index, parameters)));
+          .start(() ->
+              IntStream.range(0, leaseCount).forEach(index -> sendLease(shard, index, parameters)));
     }
     long[] expectedCounters = new long[threadCount];
     for (int receivedCount = 0; receivedCount < threadCount * leaseCount; ) {
@@ -469,6 +467,36 @@ final class GrpcServerTest {
     }
 
     assertThat(workSink.join().hasRoom()).isTrue();
+  }
+
+  @Test
+  void encodedAndPlainResponsesKeepTheirOrder() throws Exception {
+    List<LeaseBatch> batches =
+        IntStream.range(0, 6)
+            .mapToObj(shard -> LeaseBatch.newBuilder().setShard(shard).build())
+            .toList();
+    // The stream's own loop sends them, so all are queued before its flush.
+    workHandler =
+        _ -> {
+          for (LeaseBatch batch : batches) {
+            if (batch.getShard() % 3 == 0) {
+              workSink.join().sendResponse(WorkResponse.newBuilder().addLeases(batch).build());
+            } else {
+              EncodedResponse<WorkResponse> response =
+                  EncodedResponse.of(
+                      WorkResponse.getDefaultInstance(),
+                      WorkResponse.LEASES_FIELD_NUMBER,
+                      batch.toByteArray());
+              workSink.join().sendEncodedResponse(response, 0);
+            }
+          }
+        };
+    var call = stub.work();
+
+    call.write(WorkRequest.getDefaultInstance());
+
+    assertThat(call.read().getLeasesList()).isEqualTo(batches.subList(0, 3));
+    assertThat(call.read().getLeasesList()).isEqualTo(batches.subList(3, 6));
   }
 
   @Test
@@ -716,10 +744,9 @@ final class GrpcServerTest {
       pause.get();
 
       assertThat(
-              Stream.generate(
-                      () ->
-                          catchThrowable(
-                              () -> relayed.withDeadlineAfter(Duration.ofMillis(300)).write(large)))
+              Stream.generate(() ->
+                      catchThrowable(
+                          () -> relayed.withDeadlineAfter(Duration.ofMillis(300)).write(large)))
                   .limit(30)
                   .anyMatch(error -> error.getMessage().contains("unanswered relayed requests")))
           .isTrue();
@@ -757,11 +784,10 @@ final class GrpcServerTest {
       RelayChannels channels = new RelayChannels(null, loop);
       ManagedChannel first = loop.submit(() -> channels.getChannel(0, topology)).get();
 
-      assertThatThrownBy(
-              () ->
-                  FactdGrpc.newBlockingV2Stub(first)
-                      .withDeadlineAfter(Duration.ofSeconds(60))
-                      .get(GetRequest.getDefaultInstance()))
+      assertThatThrownBy(() ->
+              FactdGrpc.newBlockingV2Stub(first)
+                  .withDeadlineAfter(Duration.ofSeconds(60))
+                  .get(GetRequest.getDefaultInstance()))
           .hasMessageStartingWith("UNAVAILABLE");
 
       assertThat(loop.submit(() -> channels.getChannel(0, topology)).get().isShutdown()).isFalse();
