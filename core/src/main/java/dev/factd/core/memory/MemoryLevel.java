@@ -57,7 +57,10 @@ public enum MemoryLevel {
   /** Returns the bytes that steps may add, which is 0 if the limit has reached this level. */
   long getHeadroomBytes(MemoryLimit limit) {
     // Values may use the memory that is expected, which is partly meant for them.
-    long usedBytes = limit.getUsedBytes() + (compareTo(GROWTH) < 0 ? limit.getExpectedBytes() : 0);
+    long usedBytes =
+        limit.getUsedBytes()
+            + limit.getReservedBytes()
+            + (compareTo(GROWTH) < 0 ? limit.getExpectedBytes() : 0);
     int percent = getPercent(limit);
     return usedBytes >= limit.getLimitBytes() * percent / 100
         ? 0

@@ -24,7 +24,7 @@ final class MemoryReporter {
   // The records of one table that one heartbeat interval may visit.
   private static final int COMPACTION_STEP_SIZE = 49_152;
   // The growth after a recovery may take one part in this many of a limit, above the levels that
-  // count expected bytes. So may a storm of all facts.
+  // count expected bytes.
   private static final int ALLOWANCE_DIVISOR = 20;
   // Only a later garbage collection frees the memory that a compaction has released.
   private static final int COMPACTION_REPORT_COUNT = 100;
@@ -100,13 +100,13 @@ final class MemoryReporter {
                   compactingIntervalCount > 0 && limit.getKind() != MemoryLimit.Kind.KIND_HEAP)
               .setExpectedBytes(
                   MemoryLevel.selectBytes(expectedSize, limit.getKind())
-                      + computeReservedBytes(epochSize, limit)
-                      + computeReservedBytes(stormSize, limit)));
+                      + computeEpochBytes(epochSize, limit))
+              .setReservedBytes(MemoryLevel.selectBytes(stormSize, limit.getKind())));
     }
     return report.build();
   }
 
-  private static long computeReservedBytes(MemorySize size, MemoryLimit limit) {
+  private static long computeEpochBytes(MemorySize size, MemoryLimit limit) {
     return Math.max(
         0,
         MemoryLevel.selectBytes(size, limit.getKind()) - limit.getLimitBytes() / ALLOWANCE_DIVISOR);

@@ -176,9 +176,8 @@ class MemoryAdmissionTest {
       context
           .cluster
           .getNode(1)
-          .setMemoryModel(
-              tableSize ->
-                  MemoryLimitsTest.createLimit(tableSize.getTotalBytes(), followerLimitBytes));
+          .setMemoryModel(tableSize ->
+              MemoryLimitsTest.createLimit(tableSize.getTotalBytes(), followerLimitBytes));
       context.startWorker();
       Program program = createProgram(100);
 
@@ -247,8 +246,11 @@ class MemoryAdmissionTest {
       context.putEvidence("rate", 11);
       context.waitFor(startDefines(context, 0, 16_000, createProgram(12)));
       context.startWorker();
-      context.runFor(20_000);
+      context.waitUntil(() -> getStaleCount(context) == 0);
       limitMemory(context, 3, limitBytes);
+      // The peak then includes the memory that is reserved for a storm.
+      context.putEvidence("rate", 12);
+      context.runFor(10_000);
       limitBytes = (long) (limitBytes * peakUtilization / 0.90);
       context.runFor(500);
       peakUtilization = 0;
@@ -259,6 +261,33 @@ class MemoryAdmissionTest {
       context.runFor(15_000);
 
       assertThat(peakUtilization).isLessThan(1);
+      assertThat(getStaleCount(context)).isZero();
+    }
+  }
+
+  @Test
+  void stormFitsAfterValuesHaveGrownToTheirLevel() {
+    try (TestCluster context = new TestCluster(11)) {
+      context.putEvidence("rate", 11);
+      context.waitFor(startDefines(context, 0, 16_000, createProgram(0)));
+      context.startWorker();
+      context.waitUntil(() -> getStaleCount(context) == 0);
+      limitMemory(context, 3, 8_000_000);
+      assertThatThrownBy(
+              () -> {
+                for (int valueBytes = 9_000; valueBytes < 200_000; valueBytes += valueBytes / 10) {
+                  for (int index = 0; index < 50; index += 5) {
+                    context.waitFor(startPuts(context, 0, index, 5, valueBytes));
+                    context.runFor(300);
+                  }
+                }
+              })
+          .hasMessageContaining("over 90%");
+
+      context.putEvidence("rate", 12);
+      context.runFor(10_000);
+
+      assertThat(peakUtilization).isBetween(0.85, 0.99);
       assertThat(getStaleCount(context)).isZero();
     }
   }
@@ -295,13 +324,12 @@ class MemoryAdmissionTest {
       context
           .cluster
           .getNode(nodeId)
-          .setMemoryModel(
-              tableSize -> {
-                long usedBytes = tableSize.getTotalBytes();
-                usedBytesByNode.put(nodeId, usedBytes);
-                peakUtilization = Math.max(peakUtilization, (double) usedBytes / limitBytes);
-                return MemoryLimitsTest.createLimit(usedBytes, limitBytes);
-              });
+          .setMemoryModel(tableSize -> {
+            long usedBytes = tableSize.getTotalBytes();
+            usedBytesByNode.put(nodeId, usedBytes);
+            peakUtilization = Math.max(peakUtilization, (double) usedBytes / limitBytes);
+            return MemoryLimitsTest.createLimit(usedBytes, limitBytes);
+          });
     }
     context.runFor(500);
   }

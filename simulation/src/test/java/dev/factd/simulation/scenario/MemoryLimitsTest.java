@@ -59,7 +59,8 @@ class MemoryLimitsTest {
           .hasMessageContaining("75%");
       setUsedPercent(context, 50);
       context.callWithRetries(api -> api.define(request));
-      setUsedPercent(context, 72);
+      // A storm of these facts has 3.6% reserved.
+      setUsedPercent(context, 71);
 
       assertThat(context.getStatus(1).getMemoryShortage()).contains("75%");
       context.startWorker();
