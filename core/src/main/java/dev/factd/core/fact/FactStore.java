@@ -341,9 +341,11 @@ public final class FactStore {
     IntStream.range(Math.max(map.foundingCount(), split.map().shardCount()), map.shardCount())
         .filter(child -> map.getParent(child) == shard)
         .findFirst()
-        .ifPresent(child ->
-            outbox.setSplitState(
-                split.freezeChild(shard, map.withShardCount(child + 1), outbox.getLastVersion())));
+        .ifPresent(
+            child ->
+                outbox.setSplitState(
+                    split.freezeChild(
+                        shard, map.withShardCount(child + 1), outbox.getLastVersion())));
   }
 
   /** Call when the Raft term jumps to {@code clockTerm}. */

@@ -63,10 +63,11 @@ public final class InputList {
         .writeVarint(commit.getDepth())
         .writeVarint(commit.getValidatedRevision())
         .writeRaw(commit.bytes, commit.closureOffset, commit.tokenOffset - commit.closureOffset);
-    commit.findImpliedEntry((hash, version) -> {
-      writer.writeLong(hash).writeVarint(version);
-      return false;
-    });
+    commit.findImpliedEntry(
+        (hash, version) -> {
+          writer.writeLong(hash).writeVarint(version);
+          return false;
+        });
     writer.endBytes(start);
   }
 
@@ -106,9 +107,10 @@ public final class InputList {
     InputList copy = new InputList(getByteCount());
     copy.dictionary = dictionary;
     copy.count = indexes.size();
-    indexes.forEach(index ->
-        copy.writer.writeRaw(
-            writer.getArray(), offsets[index], offsets[index + 1] - offsets[index]));
+    indexes.forEach(
+        index ->
+            copy.writer.writeRaw(
+                writer.getArray(), offsets[index], offsets[index + 1] - offsets[index]));
     return copy;
   }
 

@@ -286,10 +286,11 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
   /** Adds the whole closure. */
   public final void addClosureTo(ClosureBuilder builder) {
     builder.addEncoding(bytes, closureOffset);
-    findImpliedEntry((entryHash, entryVersion) -> {
-      builder.addEntry(entryHash, entryVersion);
-      return false;
-    });
+    findImpliedEntry(
+        (entryHash, entryVersion) -> {
+          builder.addEntry(entryHash, entryVersion);
+          return false;
+        });
   }
 
   /** Returns the hash of an entry that has a newer version, or 0. Segments are not searched. */

@@ -203,8 +203,9 @@ class FactRecordTest {
 
     assertThat(dictionary.getSize()).isEqualTo(3073);
     assertThat(words.getLast()).asString().isEqualTo("late");
-    encodings.forEach((key, bytes) ->
-        assertThat(new FactRecord(HASH, bytes, dictionary).getKeyText()).isEqualTo(key));
+    encodings.forEach(
+        (key, bytes) ->
+            assertThat(new FactRecord(HASH, bytes, dictionary).getKeyText()).isEqualTo(key));
   }
 
   private static InputRef createInput(int kind, String key) {

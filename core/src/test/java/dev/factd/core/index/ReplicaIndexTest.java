@@ -166,12 +166,13 @@ class ReplicaIndexTest {
     }
 
     private void logEntry(Consumer<ShardEntry> operation) {
-      logEntries.add(() -> {
-        ShardEntry entry = new ShardEntry();
-        entry.begin(1, ++ordinal);
-        operation.accept(entry);
-        ShardEntry.apply(entry.takeBytes(), 1, store);
-      });
+      logEntries.add(
+          () -> {
+            ShardEntry entry = new ShardEntry();
+            entry.begin(1, ++ordinal);
+            operation.accept(entry);
+            ShardEntry.apply(entry.takeBytes(), 1, store);
+          });
     }
 
     private void logCommit(int fact) {

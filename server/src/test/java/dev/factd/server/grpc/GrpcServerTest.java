@@ -289,10 +289,11 @@ final class GrpcServerTest {
     await()
         .atMost(Duration.ofSeconds(30))
         .ignoreExceptions()
-        .until(() -> {
-          var further = stub.streamLookups();
-          return further.write(createLookup(0, 1)) && further.read().getResultsCount() == 1;
-        });
+        .until(
+            () -> {
+              var further = stub.streamLookups();
+              return further.write(createLookup(0, 1)) && further.read().getResultsCount() == 1;
+            });
   }
 
   @Test
@@ -313,8 +314,10 @@ final class GrpcServerTest {
     int leaseCount = 5_000;
     for (int shard : IntStream.range(0, threadCount).toArray()) {
       Thread.ofPlatform()
-          .start(() ->
-              IntStream.range(0, leaseCount).forEach(index -> sendLease(shard, index, parameters)));
+          .start(
+              () ->
+                  IntStream.range(0, leaseCount)
+                      .forEach(index -> sendLease(shard, index, parameters)));
     }
     long[] expectedCounters = new long[threadCount];
     for (int receivedCount = 0; receivedCount < threadCount * leaseCount; ) {
@@ -744,9 +747,10 @@ final class GrpcServerTest {
       pause.get();
 
       assertThat(
-              Stream.generate(() ->
-                      catchThrowable(
-                          () -> relayed.withDeadlineAfter(Duration.ofMillis(300)).write(large)))
+              Stream.generate(
+                      () ->
+                          catchThrowable(
+                              () -> relayed.withDeadlineAfter(Duration.ofMillis(300)).write(large)))
                   .limit(30)
                   .anyMatch(error -> error.getMessage().contains("unanswered relayed requests")))
           .isTrue();
@@ -784,10 +788,11 @@ final class GrpcServerTest {
       RelayChannels channels = new RelayChannels(null, loop);
       ManagedChannel first = loop.submit(() -> channels.getChannel(0, topology)).get();
 
-      assertThatThrownBy(() ->
-              FactdGrpc.newBlockingV2Stub(first)
-                  .withDeadlineAfter(Duration.ofSeconds(60))
-                  .get(GetRequest.getDefaultInstance()))
+      assertThatThrownBy(
+              () ->
+                  FactdGrpc.newBlockingV2Stub(first)
+                      .withDeadlineAfter(Duration.ofSeconds(60))
+                      .get(GetRequest.getDefaultInstance()))
           .hasMessageStartingWith("UNAVAILABLE");
 
       assertThat(loop.submit(() -> channels.getChannel(0, topology)).get().isShutdown()).isFalse();

@@ -412,19 +412,21 @@ class HeapBudgetTest {
     List<String> conflictingKeys = new ArrayList<>();
     List<String> expectedKeys = new ArrayList<>();
 
-    assertRewritesFitTheLog((context, keys) -> {
-      WriteRequest.Builder write = createRedefinition(context, keys);
-      write.getChangesBuilderList().getLast().getRedefineFactBuilder().setFunction("other");
-      expectedKeys.add(keys.getLast());
-      DefineRequest.Builder request = DefineRequest.newBuilder();
-      keys.forEach(key -> request.addDefinitions(getDefinitionWithoutHints(context, key)));
-      var _ =
-          context
-              .getApi(0)
-              .write(context.writer.assignWriteId(write))
-              .thenCompose(_ -> context.getApi(0).define(request.build()))
-              .thenAccept(response -> conflictingKeys.addAll(response.getConflictingKeysList()));
-    });
+    assertRewritesFitTheLog(
+        (context, keys) -> {
+          WriteRequest.Builder write = createRedefinition(context, keys);
+          write.getChangesBuilderList().getLast().getRedefineFactBuilder().setFunction("other");
+          expectedKeys.add(keys.getLast());
+          DefineRequest.Builder request = DefineRequest.newBuilder();
+          keys.forEach(key -> request.addDefinitions(getDefinitionWithoutHints(context, key)));
+          var _ =
+              context
+                  .getApi(0)
+                  .write(context.writer.assignWriteId(write))
+                  .thenCompose(_ -> context.getApi(0).define(request.build()))
+                  .thenAccept(
+                      response -> conflictingKeys.addAll(response.getConflictingKeysList()));
+        });
 
     assertThat(conflictingKeys).isEqualTo(expectedKeys);
   }
@@ -485,10 +487,12 @@ class HeapBudgetTest {
       LongAccumulator maxUnappliedCount = new LongAccumulator(Math::max, 0);
 
       context.cluster.crashNode(SHARD_LEADER);
-      context.waitUntil(() -> {
-        replicas.forEach(replica -> maxUnappliedCount.accumulate(countUnappliedEntries(replica)));
-        return replicas.getFirst().getAppliedIndex() > firstIndex + keys.size();
-      });
+      context.waitUntil(
+          () -> {
+            replicas.forEach(
+                replica -> maxUnappliedCount.accumulate(countUnappliedEntries(replica)));
+            return replicas.getFirst().getAppliedIndex() > firstIndex + keys.size();
+          });
 
       assertThat(maxUnappliedCount.get()).isLessThanOrEqualTo(Math.ceilDiv(4 << 20, VALUE_BYTES));
     }
@@ -554,10 +558,11 @@ class HeapBudgetTest {
       LongAccumulator maxUnappliedCount = new LongAccumulator(Math::max, 0);
 
       rewriteStarter.accept(context, keys);
-      context.waitUntil(() -> {
-        maxUnappliedCount.accumulate(countUnappliedEntries(leader));
-        return leader.getAppliedIndex() >= firstIndex + keys.size();
-      });
+      context.waitUntil(
+          () -> {
+            maxUnappliedCount.accumulate(countUnappliedEntries(leader));
+            return leader.getAppliedIndex() >= firstIndex + keys.size();
+          });
 
       assertThat(maxUnappliedCount.get()).isEqualTo(Math.ceilDiv(2 << 20, VALUE_BYTES));
       context.runFor(3_000);

@@ -176,8 +176,9 @@ class MemoryAdmissionTest {
       context
           .cluster
           .getNode(1)
-          .setMemoryModel(tableSize ->
-              MemoryLimitsTest.createLimit(tableSize.getTotalBytes(), followerLimitBytes));
+          .setMemoryModel(
+              tableSize ->
+                  MemoryLimitsTest.createLimit(tableSize.getTotalBytes(), followerLimitBytes));
       context.startWorker();
       Program program = createProgram(100);
 
@@ -324,12 +325,13 @@ class MemoryAdmissionTest {
       context
           .cluster
           .getNode(nodeId)
-          .setMemoryModel(tableSize -> {
-            long usedBytes = tableSize.getTotalBytes();
-            usedBytesByNode.put(nodeId, usedBytes);
-            peakUtilization = Math.max(peakUtilization, (double) usedBytes / limitBytes);
-            return MemoryLimitsTest.createLimit(usedBytes, limitBytes);
-          });
+          .setMemoryModel(
+              tableSize -> {
+                long usedBytes = tableSize.getTotalBytes();
+                usedBytesByNode.put(nodeId, usedBytes);
+                peakUtilization = Math.max(peakUtilization, (double) usedBytes / limitBytes);
+                return MemoryLimitsTest.createLimit(usedBytes, limitBytes);
+              });
     }
     context.runFor(500);
   }
