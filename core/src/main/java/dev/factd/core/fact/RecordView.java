@@ -349,11 +349,12 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
     return 0;
   }
 
-  /** Whether both are commits of one shard whose closures have the same facts and evidence. */
+  /** Whether both are commits of one shard whose closures have the same keys. */
   public final boolean hasSameDependencies(RecordView other) {
     if (!isCommitted()
         || !other.isCommitted()
-        || !getListedClosure().hasSameHashes(other.getListedClosure())) {
+        || !getListedClosure().hasSameHashes(other.getListedClosure())
+        || !hasSameFunctions(other)) {
       return false;
     }
     InputCursor input = readInputs();
@@ -364,6 +365,26 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
       }
     }
     return !otherInput.advance();
+  }
+
+  /** A commit of an older format counts as different. */
+  private boolean hasSameFunctions(RecordView other) {
+    ByteReader reader = new ByteReader(bytes, getFunctionsOffset());
+    ByteReader otherReader = new ByteReader(other.bytes, other.getFunctionsOffset());
+    byte[] functionHashes = dictionary.readName(reader);
+    if (!hasFlag(TIMED_FLAG)
+        || !other.hasFlag(TIMED_FLAG)
+        || !Arrays.equals(functionHashes, other.dictionary.readName(otherReader))) {
+      return false;
+    }
+    for (int count = functionHashes.length / Long.BYTES; count > 0; count--) {
+      if (reader.readVarint() != otherReader.readVarint()) {
+        return false;
+      }
+      reader.readVarint();
+      otherReader.readVarint();
+    }
+    return true;
   }
 
   /** Returns the offset of the number of inputs. */

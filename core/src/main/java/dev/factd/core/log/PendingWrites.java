@@ -31,6 +31,7 @@ final class PendingWrites {
   /** A shorter value is logged again, which is cheaper than a read of the stored one. */
   private static final int MIN_KEPT_VALUE_BYTES = 256;
 
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
   private record SealedEntry(byte[] payload, LongArrayList hashes) {}
 
   private final FactStore store;

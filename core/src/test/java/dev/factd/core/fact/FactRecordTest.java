@@ -176,6 +176,25 @@ class FactRecordTest {
     assertThat(wordCounts).hasSize(1);
   }
 
+  @Example
+  void functionsAndTheirBucketsAreDependencies() {
+    long price = KeyHash.of(KeyHash.FUNCTION, "price");
+    FactRecord record = commitWithEntry(price, 1);
+
+    assertThat(record.hasSameDependencies(commitWithEntry(price, 300))).isTrue();
+    assertThat(record.hasSameDependencies(commitWithEntry(price ^ 4, 1))).isFalse();
+    assertThat(record.hasSameDependencies(commitWithEntry(price ^ (1L << 40), 1))).isFalse();
+  }
+
+  private FactRecord commitWithEntry(long entryHash, long version) {
+    ClosureBuilder builder = new ClosureBuilder();
+    builder.addEntry(entryHash, version);
+    return TestCommit.encode(
+        encoder,
+        encoder.create(HASH, Definition.getDefaultInstance(), 0),
+        new TestCommit(1, 1, 1, 1, 1, 1, ByteString.EMPTY, builder.takeClosure(), List.of()));
+  }
+
   @Property(tries = 5000, seed = "4")
   void recordHasOnlyItsOwnKey(
       @ForAll @Chars({'a', '/', '0', '1'}) @StringLength(max = 4) String key,
