@@ -13,6 +13,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The production host of the Raft core](raft-host.md)
 - [The independent review of the Raft core](raft-review.md)
 - [Rejoin with an old or empty disk](rejoin.md)
+- [Takeover](takeover.md): a shard continues when a second replica fails.
 - [Demotion, empty storage and recovery epochs](identity.md)
 - [Incarnations](incarnations.md)
 - [Event loops](event-loops.md)

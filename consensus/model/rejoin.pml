@@ -11,6 +11,7 @@
  *   MAX_ENTRY    the number of log entries after the first
  *   MAX_RESTART  the number of restarts, of one node or of all
  *   MAX_TERM     the last term in which a leader is elected
+ *   MAX_GRANT    the number of takeovers that are granted
  *   MANY_EMPTY   any number of disks may be empty at once, and none is old
  *   FORCE        node 0 has been forced to be the only voter; the dropped nodes 1 and 2 start again
  *   FOUNDING     the group is new; a node that has run since then opens it without a query
@@ -20,6 +21,7 @@
  *   TRUST        node 3 has replaced node 2 while node 0 lagged; node 2 has been opened again, and has
  *                copied one entry; any node may start with --trust-disk, and no disk is old
  *   LOST_MOVE    with TRUST: every disk is a copy from before that move
+ *   TAKEOVER     nodes 1 and 2 have demoted node 0; the root group may grant any node a takeover
  * Each NO_ macro removes one rule.
  */
 #ifndef NODE_COUNT
@@ -33,6 +35,9 @@
 #endif
 #ifndef MAX_TERM
 #define MAX_TERM 15
+#endif
+#ifndef MAX_GRANT
+#define MAX_GRANT 1
 #endif
 #define FOUNDERS 7
 #define ALL_NODES ((1 << NODE_COUNT) - 1)
@@ -57,6 +62,13 @@ byte term[NODE_COUNT], last_entry[NODE_COUNT], lower_bound[NODE_COUNT];
 /* Sets of nodes. */
 byte leaders = 1, querying, damaged, dropped, knows_epoch, joined = FOUNDERS, without_layout;
 byte never_opened, unadmitted;
+#ifdef TAKEOVER
+/* The layout's record. A replica keeps the part that it was opened with until it has a lower bound. */
+bool is_pending;
+short takeover_entries;
+byte grant_count, survivor, partner, grant_term, grant_entry, settled_entry;
+byte known_partners[NODE_COUNT], known_term[NODE_COUNT], known_entry[NODE_COUNT];
+#endif
 byte node, other, chosen, best, responders, empty_nodes, restored;
 
 inline append_entry(new_voters, old_voters) {
@@ -110,7 +122,13 @@ inline change_members() {
 inline replicate_log() {
   select (other : 0 .. NODE_COUNT - 1);
   if
-  :: other != node && !HAS(querying | IGNORED_BY(node), other) && term[other] <= term[node] ->
+  :: (other != node && !HAS(querying | IGNORED_BY(node), other) && term[other] <= term[node]
+#if defined(TAKEOVER) && !defined(NO_EXCLUDED_LEARNERS)
+     /* The configuration of a takeover has no learner, and only its commit permits a change. */
+     && ((takeover_entries & prefix[last_entry[node]] & ~prefix[committed_entry]) == 0 ||
+         HAS(voters[last_entry[node]], other))
+#endif
+     ) ->
      term[other] = term[node];
      last_entry[other] = last_entry[node];
      leaders = leaders & ~BIT(other);
@@ -139,7 +157,49 @@ inline commit_log() {
   fi
 }
 
+#ifdef TAKEOVER
+/* The root group checks nothing about the survivor, which covers every outdated heartbeat. */
+inline grant_takeover() {
+  select (other : 0 .. NODE_COUNT - 1);
+  grant_count++;
+  is_pending = true;
+  survivor = node; partner = other; grant_term = term[node] + 1; grant_entry = settled_entry
+}
+
+/* The survivor may have read the layout before the grant ended. */
+inline take_over() {
+  best = voters[last_entry[node]];
+  if
+  :: (outgoing[last_entry[node]] == 0 && COUNT(best) == 2 && HAS(best, node) && !HAS(best, partner)
+#ifndef NO_CURRENT_SURVIVOR
+     && POSITION(last_entry[node]) >= POSITION(grant_entry)
+#endif
+#ifndef NO_RESTORED_SURVIVOR
+     && !HAS(querying, node) && lower_bound[node] == 0
+#endif
+     ) ->
+     term[node] = grant_term;
+     leaders = leaders | BIT(node);
+     assert(HAS(prefix[last_entry[node]], committed_entry));
+     append_entry(BIT(node) | BIT(partner), 0);
+     takeover_entries = takeover_entries | BIT(newest_entry)
+  :: else
+  fi
+}
+#endif
+
 inline restart_nodes(set) {
+#ifdef TAKEOVER
+  FOR_EACH_NODE {
+    if
+    :: HAS(set, other) ->
+       known_partners[other] = (is_pending -> BIT(partner) : 0);
+       known_term[other] = (is_pending -> grant_term : 0);
+       known_entry[other] = settled_entry
+    :: else
+    fi
+  }
+#endif
   querying = querying | (set);
   leaders = leaders & ~(set);
   joined = joined & ~(set);
@@ -231,6 +291,12 @@ inline query_positions() {
 #endif
          (FOUNDERS & ~responders) == 0)
 #endif
+#if defined(TAKEOVER) && !defined(NO_PARTNER_WAIT)
+     && (known_partners[node] & ~responders) == 0
+#endif
+#if defined(TAKEOVER) && !defined(NO_SETTLED_ENTRY_WAIT)
+     && POSITION(best) >= POSITION(known_entry[node])
+#endif
 #ifndef NO_ADMISSION_WAIT
      && ((unadmitted & ALL_VOTERS(best)) == 0 ||
          (INTERSECTS_MAJORITIES(restored, voters[best]) &&
@@ -251,6 +317,10 @@ inline query_positions() {
        :: else
        fi
      }
+#ifdef TAKEOVER
+     term[node] = (known_term[node] > term[node] -> known_term[node] : term[node]);
+     known_partners[node] = 0; known_term[node] = 0; known_entry[node] = 0;
+#endif
 #ifdef MANY_EMPTY
      /* A partly copied log is an old disk, which this scenario excludes. */
      last_entry[node] = (HAS(damaged, node) -> lower_bound[node] : last_entry[node])
@@ -310,6 +380,12 @@ active proctype run_group() {
     last_entry[2] = newest_entry;
     node = 0;
 #endif
+#ifdef TAKEOVER
+    node = 1;
+    append_entry(FOUNDERS & ~BIT(0), 0);
+    committed_entry = newest_entry; last_entry[2] = newest_entry; leaders = BIT(1);
+    node = 0;
+#endif
 #ifdef REMOVED
     node = 1;
     append_entry(ALL_NODES & ~BIT(2), FOUNDERS);
@@ -362,6 +438,17 @@ end:
        :: HAS(querying, node) -> trust_disk()
 #else
           damage_disk()
+#endif
+#ifdef TAKEOVER
+       :: (grant_count < MAX_GRANT && term[node] < MAX_TERM
+#ifndef NO_SINGLE_GRANT
+          && !is_pending
+#endif
+          ) -> grant_takeover()
+       :: newest_entry <= MAX_ENTRY && node == survivor && term[node] < grant_term -> take_over()
+       :: is_pending && entry_term[committed_entry] >= grant_term ->
+          is_pending = false;
+          settled_entry = committed_entry
 #endif
        :: HAS(without_layout, node) -> receive_layout()
        :: HAS(never_opened, node) ->

@@ -14,6 +14,7 @@ import java.util.List;
  * @param removedNodes the nodes that have left the cluster, although a log may still list them
  * @param awaitsAdmission whether another node has supplied these members to a new data directory.
  *     They may predate the removal of this node.
+ * @param takeover the changes of voters that no joint configuration has announced
  */
 public record CommittedMembers(
     Members members,
@@ -23,7 +24,29 @@ public record CommittedMembers(
     int replicaCount,
     boolean awaitsLearners,
     List<Integer> removedNodes,
-    boolean awaitsAdmission) {
+    boolean awaitsAdmission,
+    Takeover takeover) {
+  public CommittedMembers(
+      Members members,
+      LogPosition position,
+      List<Integer> targetVoters,
+      List<Integer> abandonedVoters,
+      int replicaCount,
+      boolean awaitsLearners,
+      List<Integer> removedNodes,
+      boolean awaitsAdmission) {
+    this(
+        members,
+        position,
+        targetVoters,
+        abandonedVoters,
+        replicaCount,
+        awaitsLearners,
+        removedNodes,
+        awaitsAdmission,
+        Takeover.NONE);
+  }
+
   public CommittedMembers(
       Members members, LogPosition position, List<Integer> targetVoters, int replicaCount) {
     this(members, position, targetVoters, List.of(), replicaCount, false, List.of(), false);
@@ -49,7 +72,8 @@ public record CommittedMembers(
         replicaCount,
         awaitsLearners,
         removedNodes,
-        awaitsAdmission);
+        awaitsAdmission,
+        takeover);
   }
 
   public static CommittedMembers createFounding(Members members) {

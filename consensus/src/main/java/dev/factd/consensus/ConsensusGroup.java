@@ -1,6 +1,7 @@
 package dev.factd.consensus;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One node's replica of a replicated log. Methods do not block, and any thread may call them. */
 public interface ConsensusGroup {
@@ -66,6 +67,18 @@ public interface ConsensusGroup {
    * group admits it, so restarted voters must not wait for it as a learner.
    */
   void reportEmptyNode(int nodeId);
+
+  /** Returns null unless this replica is one of two voters, and cannot reach the other. */
+  default Takeover.@Nullable Offer findTakeoverOffer() {
+    return null;
+  }
+
+  /**
+   * Passes the current record, after a barrier that started once it was read. The survivor of a
+   * pending grant takes over if it still can. The caller repeats the call while the grant is
+   * pending or the replica is recovering.
+   */
+  default void followTakeover(Takeover takeover) {}
 
   /** Stops the replica and keeps its data. The state machine gets no further calls. */
   void close();

@@ -80,7 +80,9 @@ public final class Simulation {
 
   private static Summary runCluster(Scheduler scheduler, long seed, boolean hasSmallHeap) {
     boolean hasMembershipChanges = seed % 3 == 0;
-    ClusterSettings settings = ClusterSettings.drawSettings(scheduler, hasMembershipChanges);
+    ClusterSettings drawn = ClusterSettings.drawSettings(scheduler, hasMembershipChanges);
+    ClusterSettings settings =
+        hasOverlappingFailures(seed) ? drawn.resizeForOverlappingFailures() : drawn;
     RandomGraph.Shape shape = hasSmallHeap ? RandomGraph.Shape.MEDIUM : drawShape(scheduler, seed);
     scheduler.trace(() -> settings + " " + shape);
     Catalog catalog = new Catalog();
@@ -100,6 +102,10 @@ public final class Simulation {
 
   private static boolean hasSplits(long seed) {
     return seed % 4 == 0;
+  }
+
+  private static boolean hasOverlappingFailures(long seed) {
+    return seed % 17 == 5;
   }
 
   private static boolean hasSmallHeapRun(long seed) {
@@ -159,7 +165,13 @@ public final class Simulation {
     if (hasSplits(seed)) {
       operator.startSplits();
     }
-    long endNanos = scheduler.getTimeNanos() + scheduler.drawLogUniform(SECOND, 6 * SECOND);
+    if (hasOverlappingFailures(seed)) {
+      faults.startOverlappingFailures();
+    }
+    long endNanos =
+        scheduler.getTimeNanos()
+            + scheduler.drawLogUniform(SECOND, 6 * SECOND)
+            + (hasOverlappingFailures(seed) ? 6 * SECOND : 0);
     TolerableFaults tolerableFaults = new TolerableFaults(cluster, workload);
     tolerableFaults.injectWhile(() -> scheduler.getTimeNanos() < endNanos);
     scheduler.runFor(endNanos - scheduler.getTimeNanos());

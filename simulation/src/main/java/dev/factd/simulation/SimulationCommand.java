@@ -24,8 +24,11 @@ public final class SimulationCommand implements Callable<Integer> {
   @Option(names = "--first-seed", description = "The first seed of the range.")
   private long firstSeed = 1;
 
-  @Option(names = "--seed-count", description = "The number of consecutive seeds.")
+  @Option(names = "--seed-count", description = "The number of seeds.")
   private int seedCount = 1;
+
+  @Option(names = "--seed-step", description = "The distance between two seeds of the range.")
+  private int seedStep = 1;
 
   @Option(names = "--threads", description = "The number of seeds that run at once.")
   private int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -54,7 +57,7 @@ public final class SimulationCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       for (int index = 0; index < seedCount; index++) {
-        long seed = firstSeed + index;
+        long seed = firstSeed + (long) index * seedStep;
         executor.execute(() -> runSeed(seed));
       }
     }

@@ -28,14 +28,15 @@ final class Leader {
   private long nextSequence;
   private long appendedBytes;
 
-  Leader(RaftState state) {
+  /** {@code membership} becomes the first entry of the term. */
+  Leader(RaftState state, Membership membership) {
     this.state = state;
     log = state.log;
     nodeId = state.config.nodeId();
     state.role = Role.LEADER;
     state.leaderId = nodeId;
     termStartIndex = log.getLastIndex() + 1;
-    appendMembership(state.getMembership());
+    appendMembership(membership);
   }
 
   long takeSequence() {

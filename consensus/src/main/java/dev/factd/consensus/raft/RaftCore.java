@@ -5,6 +5,8 @@ import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.MemberSteps;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.Quorum;
+import dev.factd.consensus.RecoveryEpoch;
+import dev.factd.consensus.Takeover;
 import dev.factd.consensus.raft.RaftMessage.AppendReply;
 import dev.factd.consensus.raft.RaftMessage.AppendRequest;
 import dev.factd.consensus.raft.RaftMessage.CommitNotice;
@@ -70,7 +72,7 @@ public final class RaftCore {
   public long flush() {
     state.timers.clearDeadline();
     if (!isLeader() && election.advanceCampaign()) {
-      lastLeader = new Leader(state);
+      lastLeader = new Leader(state, getMembership());
     }
     long unneededIndex = committedEntries.getTakenIndex();
     Leader leader = findLeader();
@@ -249,6 +251,52 @@ public final class RaftCore {
   /** Starts an election without a pre-vote, if this replica may. A leader so replaces its term. */
   public void campaign() {
     election.campaign();
+  }
+
+  /** See {@link ConsensusGroup#findTakeoverOffer}. */
+  public Takeover.@Nullable Offer findTakeoverOffer() {
+    int otherId = state.downNodeIds.isEmpty() || isLeader() ? NO_NODE : findOnlyOtherVoter();
+    return state.downNodeIds.contains(otherId) && !state.isDiskHung()
+        ? new Takeover.Offer(getTerm() + 1, getLastPosition().term(), otherId)
+        : null;
+  }
+
+  /** See {@link ConsensusGroup#followTakeover}. */
+  public void followTakeover(Takeover takeover) {
+    if (getTerm() >= takeover.term()) {
+      return;
+    }
+    int nodeId = state.config.nodeId();
+    int otherId = findOnlyOtherVoter();
+    if (takeover.survivorId() == nodeId
+        && otherId != NO_NODE
+        && otherId != takeover.partnerId()
+        && getLastPosition().term() >= takeover.settledTerm()) {
+      state.saveTerm(takeover.term(), nodeId);
+      // A learner that had the entry before the partner would make a restarted survivor ask only
+      // the partner, which may lack committed entries.
+      Members members = new Members(List.of(nodeId, takeover.partnerId()), List.of());
+      lastLeader = new Leader(state, new Membership(members, List.of()));
+    } else if (isLeader()) {
+      // Only a commit in that term or a later one ends the grant.
+      state.adoptTerm(takeover.term());
+    }
+  }
+
+  /**
+   * Returns the second of two voters if no quorum can lack this replica, and it has forgotten
+   * nothing. Otherwise returns {@link #NO_NODE}.
+   */
+  private int findOnlyOtherVoter() {
+    List<Integer> voters = getMembership().members().voters();
+    int ownIndex = voters.indexOf(state.config.nodeId());
+    return voters.size() == 2
+            && ownIndex >= 0
+            && getMembership().previousVoters().isEmpty()
+            && state.rejoin.isRestored()
+            && !RecoveryEpoch.isDue(new LogPosition(getTerm(), log.getLastIndex()))
+        ? voters.get(1 - ownIndex)
+        : NO_NODE;
   }
 
   /** Raises the term to {@code term}, as a follower, if it is lower. */

@@ -4,6 +4,7 @@ import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.RecoveryEpoch;
+import dev.factd.consensus.Takeover;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -63,6 +64,9 @@ public final class Rejoin {
    */
   static final int FOUNDING_TIMEOUT_TICKS = 120;
 
+  private static final String LOST_ENTRIES_DESCRIPTION =
+      "most replicas lack log entries that the layout names; put their current disks back, or see --force-members";
+
   /** Only makes a node send a message, which tells whether it has stored this incarnation. */
   private static final PositionQuery PROBE = new PositionQuery(Long.MIN_VALUE, Set.of());
 
@@ -114,6 +118,7 @@ public final class Rejoin {
   private final Map<Integer, Long> fences = new TreeMap<>();
 
   private RecoveryOverride override;
+  private Takeover takeover;
   private long recoveryTerm;
   private long nextQueryId;
   private long tickCount;
@@ -151,6 +156,7 @@ public final class Rejoin {
     this.nodeId = nodeId;
     this.knownMembers = knownMembers;
     this.host = host;
+    takeover = knownMembers.takeover();
     nextQueryId = firstQueryId;
     isEmpty = host.readState().isEmpty();
     this.override =
@@ -186,6 +192,11 @@ public final class Rejoin {
   /** Records that {@code node} runs on a new data directory. A learner then counts as a reply. */
   public void recordEmptyNode(int node) {
     emptyNodes.add(node);
+  }
+
+  /** Replaces the record of {@code knownMembers} with a newer one. */
+  public void updateTakeover(Takeover next) {
+    takeover = next;
   }
 
   /** Advances timeouts and repeats queries. Call it at the start, and then at a fixed interval. */
@@ -326,7 +337,7 @@ public final class Rejoin {
       return "waiting for a leader among nodes "
           + host.readState().membership().listAllVoters()
           + (isKnownEntryLost && isLogOlder()
-              ? "; most replicas lack log entries that the layout names; put their current disks back, or see --force-members"
+              ? "; " + LOST_ENTRIES_DESCRIPTION
               : describeMissingMajority());
     }
     if (isForced() && listAwaitedParticipants().isEmpty() && isLogLost()) {
@@ -339,11 +350,13 @@ public final class Rejoin {
     }
     Set<Integer> silentVoters = round.listSilentNodes(newestState.membership().listAllVoters());
     Wait wait = round.isSufficient(newestState.membership(), silentVoters) ? findWait() : null;
-    return wait != null
-        ? wait.description()
-        : "waiting for the log positions of nodes "
-            + silentVoters
-            + ", because this disk may be out of date; start them, or see --trust-disk and --force-members";
+    return wait != null ? wait.description() : describeSilentNodes(silentVoters);
+  }
+
+  private static String describeSilentNodes(Set<Integer> nodeIds) {
+    return "waiting for the log positions of nodes "
+        + nodeIds
+        + ", because this disk may be out of date; start them, or see --trust-disk and --force-members";
   }
 
   /** A trusted disk from the middle of a move may list voters that have deleted their replicas. */
@@ -548,6 +561,10 @@ public final class Rejoin {
         return new Wait("no replica that replied has a log; waiting for nodes " + voters, voters);
       }
     }
+    Wait takeoverWait = findTakeoverWait();
+    if (takeoverWait != null) {
+      return takeoverWait;
+    }
     Wait admissionWait = findAdmissionWait();
     if (admissionWait != null) {
       return admissionWait;
@@ -571,6 +588,22 @@ public final class Rejoin {
           targets);
     }
     return null;
+  }
+
+  /** The failed voter has missed a takeover, and the survivor's disk may predate it. */
+  private @Nullable Wait findTakeoverWait() {
+    Set<Integer> nodeIds = new TreeSet<>();
+    boolean isSettledTermMissing = newestState.lastEntry().term() < takeover.settledTerm();
+    if (isSettledTermMissing) {
+      nodeIds.addAll(contacts);
+    } else if (takeover.isPending()) {
+      nodeIds.add(takeover.partnerId());
+    }
+    Set<Integer> silentNodes = round.listSilentNodes(nodeIds);
+    if (!silentNodes.isEmpty()) {
+      return new Wait(describeSilentNodes(silentNodes), silentNodes);
+    }
+    return isSettledTermMissing ? new Wait(LOST_ENTRIES_DESCRIPTION, Set.of()) : null;
   }
 
   /**
@@ -665,7 +698,8 @@ public final class Rejoin {
   }
 
   private void setLowerBound(Membership membership, QueryRound... rounds) {
-    long term = Math.max(recoveryTerm, readKnownState().term());
+    // An earlier process of this node may have led the term of a takeover.
+    long term = Math.max(Math.max(recoveryTerm, takeover.term()), readKnownState().term());
     boolean isOlderLogTrusted = isOlderLogTrusted();
     LogPosition position = isOlderLogTrusted ? LogPosition.EMPTY : getKnownPosition();
     for (QueryRound completedRound : rounds) {

@@ -3,6 +3,7 @@ package dev.factd.consensus.replica;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.RecoveryEpoch;
+import dev.factd.consensus.Takeover;
 import dev.factd.consensus.raft.RaftCore;
 import dev.factd.consensus.raft.RejoinRule;
 import dev.factd.consensus.rejoin.PositionQuery;
@@ -90,6 +91,10 @@ final class RejoinDriver implements RejoinRule, Rejoin.Host {
 
   void recordEmptyNode(int nodeId) {
     rejoin.recordEmptyNode(nodeId);
+  }
+
+  void updateTakeover(Takeover takeover) {
+    rejoin.updateTakeover(takeover);
   }
 
   void receiveQuery(int senderId, PositionQuery query) {

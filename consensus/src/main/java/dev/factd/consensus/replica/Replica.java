@@ -5,6 +5,7 @@ import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.Quorum;
 import dev.factd.consensus.StateMachine;
+import dev.factd.consensus.Takeover;
 import dev.factd.consensus.raft.RaftCore;
 import dev.factd.consensus.raft.RaftMessage;
 import dev.factd.consensus.raft.SnapshotInfo;
@@ -192,6 +193,17 @@ public final class Replica implements ConsensusGroup {
   @Override
   public void reportEmptyNode(int nodeId) {
     submitInput(current -> current.rejoin.recordEmptyNode(nodeId));
+  }
+
+  @Override
+  public Takeover.@Nullable Offer findTakeoverOffer() {
+    ReplicaDriver current = findDriver();
+    return current == null ? null : current.findTakeoverOffer();
+  }
+
+  @Override
+  public void followTakeover(Takeover takeover) {
+    submitInput(current -> current.followTakeover(takeover));
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.consensus.StateMachine;
+import dev.factd.consensus.Takeover;
 import dev.factd.consensus.raft.Entry;
 import dev.factd.consensus.raft.RaftCore;
 import dev.factd.consensus.raft.RaftMessage;
@@ -11,6 +12,7 @@ import dev.factd.consensus.raft.RaftOutput;
 import dev.factd.consensus.raft.SnapshotInfo;
 import dev.factd.consensus.raft.StoredState;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ final class ReplicaDriver implements RaftOutput {
   private final Runnable flushTask = this::flushEffects;
 
   private volatile long term;
+  private volatile Takeover.@Nullable Offer takeoverOffer;
   private volatile boolean isStopped;
   private boolean isFlushQueued;
   private boolean hasTimer;
@@ -110,6 +113,21 @@ final class ReplicaDriver implements RaftOutput {
     }
   }
 
+  /** Any thread may call it. */
+  Takeover.@Nullable Offer findTakeoverOffer() {
+    return takeoverOffer;
+  }
+
+  void followTakeover(Takeover takeover) {
+    rejoin.updateTakeover(takeover);
+    boolean wasLeader = core.isLeader();
+    core.followTakeover(takeover);
+    if (core.isLeader() && !wasLeader) {
+      host.listener()
+          .onWarning("takes over with node " + takeover.partnerId() + " as its second voter");
+    }
+  }
+
   void replaceSnapshot() {
     // A snapshot needs a new index, and each term starts with an entry.
     if (snapshotter.requestSnapshot() && core.isLeader()) {
@@ -175,6 +193,10 @@ final class ReplicaDriver implements RaftOutput {
   }
 
   private void reportLeadership() {
+    Takeover.Offer offer = core.findTakeoverOffer();
+    if (!Objects.equals(offer, takeoverOffer)) {
+      takeoverOffer = offer;
+    }
     if (core.isLeader() && core.getTerm() != electedTerm) {
       electedTerm = core.getTerm();
       host.listener().onElected(electedTerm);

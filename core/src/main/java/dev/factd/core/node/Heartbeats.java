@@ -48,6 +48,7 @@ final class Heartbeats {
                         replica -> replica.getIndex().isBuilt() || replica.getStore() == null))
             .setMemory(member.memory.createReport())
             .addAllUnlistedShards(member.replicas.getUnlistedShards())
+            .addAllTakeoverReports(ShardTakeovers.createReports(member.getLayout(), member.shards))
             .setHealth(member.health.getReport())
             .setStableRevision(member.getEvidence().getRevision());
     member.layoutExchange.fillHeartbeat(heartbeat, member.getLayout());

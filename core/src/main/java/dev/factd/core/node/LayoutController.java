@@ -1,17 +1,20 @@
 package dev.factd.core.node;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.factd.consensus.Members;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.memory.MemoryReports;
 import dev.factd.core.memory.ReplicaAdmission;
 import dev.factd.core.placement.ClusterObservation;
+import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.placement.LayoutPlanner;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.MembershipChanges;
 import dev.factd.core.placement.NodeHealth;
 import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.placement.SplitPlanner;
+import dev.factd.core.placement.TakeoverPlanner;
 import dev.factd.core.placement.TermFloors;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.RootReplica;
@@ -105,13 +108,12 @@ final class LayoutController {
       root.appendEntry(
           RootEntry.newBuilder().setStableRevision(root.getTable().getRevision()).build());
     }
+    DemotionPolicy demotions = failureDetector.createDemotionPolicy(layout);
     Members target =
-        failureDetector
-            .createDemotionPolicy(layout)
-            .applyDemotions(
-                omitUnstartedNodes(Layouts.getRootMembers(layout)),
-                members.voters(),
-                layout.getVotersList());
+        demotions.applyDemotions(
+            omitUnstartedNodes(Layouts.getRootMembers(layout)),
+            members.voters(),
+            layout.getVotersList());
     if (!members.equals(target)) {
       root.getGroup().changeMembers(target);
     }
@@ -119,7 +121,8 @@ final class LayoutController {
     splitAdmission = new ReplicaAdmission(memoryReports);
     IntPredicate isServing = shard -> lostShards.isServing(layout, shard);
     Optional<ClusterLayout> next =
-        ShardFounding.planNextLayout(layout, isServing)
+        planTakeovers(layout, demotions)
+            .or(() -> ShardFounding.planNextLayout(layout, isServing))
             .or(
                 () ->
                     ShardFounding.clearAcceptedLosses(
@@ -140,6 +143,15 @@ final class LayoutController {
       LayoutPlanner.planNextLayout(layout, observation.withAdmission(moveAdmission))
           .ifPresent(this::proposeLayout);
     }
+  }
+
+  private Optional<ClusterLayout> planTakeovers(ClusterLayout layout, DemotionPolicy demotions) {
+    return TakeoverPlanner.planNextLayout(
+        layout,
+        Maps.toMap(
+            Layouts.listNodeIds(layout), id -> directory.getHeartbeat(id).getTakeoverReportsList()),
+        demotions,
+        shard -> directory.getLeadership(LeaderDirectory.getGroupId(shard)) != null);
   }
 
   /**

@@ -6,7 +6,6 @@ import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.Environment;
 import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.placement.Layouts;
-import dev.factd.core.placement.ReplicaCounts;
 import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardHost;
@@ -144,9 +143,7 @@ final class ReplicaManager {
     ShardReplica replica =
         new ShardReplica(
             shard,
-            Layouts.getShardMembers(
-                placement,
-                ReplicaCounts.getEffectiveCount(layoutSupplier.get(), placement.getReplicasList())),
+            Layouts.getShardMembers(layoutSupplier.get(), shard),
             host,
             environment.getShardLoop(shard),
             random.nextLong());
@@ -156,6 +153,7 @@ final class ReplicaManager {
 
   /** Takes the next step of each move, demotion and promotion in a shard that this node leads. */
   void advanceMoves(DemotionPolicy demotions) {
+    ShardTakeovers.followRecords(layoutSupplier.get(), shards, host.getBarrier());
     for (ShardReplica replica : shards.getReplicas()) {
       Leadership leadership = replica.getLeadership();
       if (leadership == null) {

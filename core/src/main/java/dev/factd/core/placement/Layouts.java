@@ -42,17 +42,19 @@ public final class Layouts {
   }
 
   /** Returns the members of a shard when its last move ended, and the target of the next. */
-  public static CommittedMembers getShardMembers(Placement placement, int replicaCount) {
+  public static CommittedMembers getShardMembers(ClusterLayout layout, int shard) {
+    Placement placement = layout.getShards(shard);
     EntryPosition position = placement.getReplicasPosition();
     return new CommittedMembers(
         new Members(placement.getReplicasList(), List.of()),
         new LogPosition(position.getTerm(), position.getIndex()),
         placement.getTargetList(),
         placement.getAbandonedList(),
-        replicaCount,
+        ReplicaCounts.getEffectiveCount(layout, placement.getReplicasList()),
         false,
         List.of(),
-        false);
+        false,
+        TakeoverPlanner.getTakeover(layout, shard));
   }
 
   /** Returns whether a root log has committed {@code layout}, which no node then merely assumes. */

@@ -138,6 +138,20 @@ public final class ShardReplica implements StateMachine {
     return Objects.requireNonNull(group);
   }
 
+  /** Returns null until the replica is open. */
+  public @Nullable ConsensusGroup findGroup() {
+    return group;
+  }
+
+  public int getShard() {
+    return shard;
+  }
+
+  /** Returns the Raft term in which this replica leads, or 0. */
+  public long getLeadingTerm() {
+    return leadingTerm;
+  }
+
   public long getVotingTerm() {
     ConsensusGroup opened = group;
     return opened == null ? ConsensusGroup.RECOVERING : opened.getVotingTerm();

@@ -71,6 +71,21 @@ public record ClusterSettings(
         RaftSettings.drawSettings(scheduler));
   }
 
+  /** Returns a layout whose root group can outlast two replicas of a shard, and demotes early. */
+  public ClusterSettings resizeForOverlappingFailures() {
+    return new ClusterSettings(
+        6,
+        spareNodeCount,
+        3,
+        Math.max(2, shardCount),
+        shardLoopCount,
+        outboxQuotaBytes,
+        sweepIntervalMillis,
+        3_000,
+        maxClockDrift,
+        raft);
+  }
+
   public static NodeInfo createNodeInfo(int nodeId) {
     return NodeInfo.newBuilder()
         .setId(nodeId)

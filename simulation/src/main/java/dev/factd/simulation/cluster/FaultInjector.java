@@ -85,6 +85,15 @@ public final class FaultInjector {
     }
   }
 
+  /** Adds {@link OverlappingFailures}. The shards must have three replicas. */
+  public void startOverlappingFailures() {
+    new OverlappingFailures(cluster, this).startRound();
+  }
+
+  boolean isActive() {
+    return isActive;
+  }
+
   /** Heals the network and the disks, and starts all nodes. Pauses end by themselves. */
   public void stop() {
     scheduler.trace(() -> "faults stop");
@@ -271,13 +280,20 @@ public final class FaultInjector {
         });
   }
 
+  /** Does nothing, and returns false, if a group could then have a majority of damaged disks. */
+  boolean restartWithDisk(int nodeId, Disk disk) {
+    boolean isTolerated = tryMarkDamaged(nodeId);
+    if (isTolerated) {
+      restartNode(nodeId);
+      consensus.replaceDisk(nodeId, disk);
+    }
+    return isTolerated;
+  }
+
   private void restartWithDamagedDisk() {
     int nodeId = drawTargetId();
-    if (tryMarkDamaged(nodeId)) {
-      restartNode(nodeId);
-      Disk disk = backups.getOrDefault(nodeId, new Disk());
+    if (restartWithDisk(nodeId, backups.getOrDefault(nodeId, new Disk()))) {
       backups.remove(nodeId);
-      consensus.replaceDisk(nodeId, disk);
     }
     int backupNodeId = cluster.drawNodeId();
     backups.putIfAbsent(backupNodeId, consensus.copyDisk(backupNodeId));
@@ -302,7 +318,7 @@ public final class FaultInjector {
     return consensus.getReplicas().stream().filter(Replica::isLeader).toList();
   }
 
-  private void startNode(int nodeId) {
+  void startNode(int nodeId) {
     cluster.startNode(nodeId);
     applyStepPauseProbability();
   }

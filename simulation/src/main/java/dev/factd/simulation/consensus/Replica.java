@@ -8,6 +8,7 @@ import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.Quorum;
 import dev.factd.consensus.StateMachine;
+import dev.factd.consensus.Takeover;
 import dev.factd.consensus.raft.Entry;
 import dev.factd.consensus.raft.RaftConfig;
 import dev.factd.consensus.raft.RaftCore;
@@ -234,6 +235,16 @@ public final class Replica implements ConsensusGroup, ReplicaListener, ReplicaLo
   @Override
   public void reportEmptyNode(int emptyNodeId) {
     replica.reportEmptyNode(emptyNodeId);
+  }
+
+  @Override
+  public Takeover.@Nullable Offer findTakeoverOffer() {
+    return replica.findTakeoverOffer();
+  }
+
+  @Override
+  public void followTakeover(Takeover takeover) {
+    replica.followTakeover(takeover);
   }
 
   @Override

@@ -163,9 +163,13 @@ class VoterChangeTest {
     context.network.dropMessages(matchNode(3));
     context.restartWithDisk(1, memberCopy);
     context.restartWithDisk(2, removedCopy);
-    context.runFor(10_000);
 
-    assertBugIsFixed(() -> assertThat(hasLeader(context, ROOT_GROUP)).isFalse());
+    // A leader of the former voters may replace a committed entry, which the simulation reports.
+    assertBugIsFixed(
+        () -> {
+          context.runFor(10_000);
+          assertThat(hasLeader(context, ROOT_GROUP)).isFalse();
+        });
   }
 
   private static void assertNodeTwoIsNotAdmitted(TestCluster context) {
