@@ -126,6 +126,8 @@ final class CycleDetector {
       return;
     }
     if (task.hash != originHash) {
+      // A parked reader sends no request.
+      onTaskRequested(task);
       // Only the probe of the highest hash returns, so a long chain costs few messages.
       if (task.hash < originHash && path.indexOf(path.getLast()) == path.size() - 1) {
         forwardProbe(task, probe.toBuilder());
@@ -163,10 +165,9 @@ final class CycleDetector {
   }
 
   private void pinFact(int row, FactRecord record) {
-    parkedFacts
-        .resumeFact(row, record)
-        .getOrCreateHistory()
-        .pinUntil(term.loop().getNanoTime() + 3 * MAX_PROBE_NANOS);
+    Task task = parkedFacts.resumeFact(row, record);
+    task.getOrCreateHistory().pinUntil(term.loop().getNanoTime() + 3 * MAX_PROBE_NANOS);
+    watchTask(task);
   }
 
   private void probeParkedFact(long hash) {

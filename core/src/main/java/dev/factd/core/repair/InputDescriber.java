@@ -1,5 +1,6 @@
 package dev.factd.core.repair;
 
+import java.util.concurrent.TimeUnit;
 import static dev.factd.core.table.RowTable.NO_ROW;
 
 import dev.factd.core.fact.Closure;
@@ -16,6 +17,11 @@ import dev.factd.core.wire.RunOutcome;
 
 /** Describes a stale fact to its readers. A task and its status row have the same description. */
 final class InputDescriber implements InputPublisher.Repairs {
+  private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** No key ever has a later version, so an entry with this one stays current. */
+  private static final long MAX_VERSION = 1L << 61;
+
   private final LeaderTerm term;
   private final StaleFacts staleFacts;
   private final TaskTable tasks;
@@ -62,6 +68,12 @@ final class InputDescriber implements InputPublisher.Repairs {
     Task task = tasks.get(record.getHash());
     if (task != null) {
       cycles.onTaskRequested(task);
+      if (task.attempt != null
+          && task.inputWait != null
+          && task.attempt.causeRevision < request.getMinCauseRevision()) {
+        // Only a task passes the request on, and the confirmation back.
+        task.getOrCreateHistory().pinUntil(term.loop().getNanoTime() + CONFIRMATION_TIMEOUT_NANOS);
+      }
       waits.confirmCause(task, request.getMinCauseRevision());
     }
   }
@@ -93,11 +105,9 @@ final class InputDescriber implements InputPublisher.Repairs {
     } else {
       return;
     }
-    update.setAreReadsIncomplete(task.areReadsIncomplete);
-    setReads(
-        record,
-        attempt != null && attempt.withholdsInheritedReads ? attempt.closure : task.reads,
-        update);
+    boolean withholdsReads = attempt != null && attempt.withholdsInheritedReads;
+    update.setAreReadsIncomplete(task.areReadsIncomplete || withholdsReads);
+    setReads(record, attempt != null && withholdsReads ? attempt.closure : task.reads, update);
     if (attempt != null && hasCause(update)) {
       boolean isInherited = attempt.causeInput != null || attempt.isRestored;
       update.setCauseRevision(isInherited ? attempt.causeRevision : revision);
@@ -125,7 +135,7 @@ final class InputDescriber implements InputPublisher.Repairs {
     }
     boolean withholdsReads =
         rows.hasFlag(row, StatusRows.HAS_ATTEMPT) && outcome.getWithholdsInheritedReads();
-    update.setAreReadsIncomplete(outcome.getIsIncomplete());
+    update.setAreReadsIncomplete(outcome.getIsIncomplete() || withholdsReads);
     setReads(
         record,
         withholdsReads ? RunOutcomes.getRunClosure(outcome) : RunOutcomes.getReads(outcome),
@@ -155,10 +165,17 @@ final class InputDescriber implements InputPublisher.Repairs {
 
   /** A failure depends only on its run. A blocked fact will probably read what its commit read. */
   private void setReads(FactRecord record, Closure reads, InputUpdate.Builder update) {
-    builder.addClosure(reads);
     if (update.getStatus() == InputStatus.INPUT_STATUS_BLOCKED && record.isCommitted()) {
-      record.addClosureTo(builder);
+      // The commit is stale for good. Its versions would look like a run that is yet to be repeated.
+      Closure committed = builder.expandClosure(record);
+      for (int index = 0; index < committed.getEntryCount(); index++) {
+        builder.addEntry(committed.getHash(index), MAX_VERSION);
+      }
+      for (int index = 0; index < committed.getSegmentCount(); index++) {
+        builder.addSegment(committed.getSegmentId(index));
+      }
     }
+    builder.addClosure(reads);
     update.setReads(builder.takeClosure().toByteString());
   }
 }

@@ -143,6 +143,10 @@ final class TaskWindow {
       addRow(task, StatusRows.UNLOGGED_RUNS, State.BACKOFF, now + UNLOGGED_RETRY_NANOS);
     }
     tasks.releaseTask(task);
+    if (task.history != null) {
+      // A reader may still need the confirmation for which the task was pinned.
+      tasks.publishStatus(task.hash);
+    }
     return true;
   }
 

@@ -1,5 +1,6 @@
 package dev.factd.core.fact;
 
+import dev.factd.core.index.ChangeQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -145,6 +146,7 @@ class SplitExportTest {
             (_, method, _) ->
                 switch (method.getName()) {
                   case "getEvidence" -> new EvidenceTable();
+ case "getChanges" -> new ChangeQueue();
                   case "createNoticeLog" -> new TestNoticeLog();
                   case "getPlannedShardMap" -> MAP;
                   case "getShardMap" -> MAP.withShardCount(1);
