@@ -1,5 +1,6 @@
 package dev.factd.simulation.scenario;
 
+import dev.factd.protocol.Change;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.scenario.Inspections.setVersion;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
@@ -52,6 +53,30 @@ class ElectionScanTest {
       var progress = waitForRepairs(context, revision, 700);
       assertThat(progress.getIsScanning()).isFalse();
       assertThat(progress.getStaleCount()).isEqualTo(2);
+    }
+  }
+
+  /** Both commits of the report have the same inputs and evidence. */
+  @Test
+  void commitThatGainsAFunctionThroughItsInputDependsOnIt() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.functionVersions.put("risk", 1);
+      context.defineFact("score");
+      context.defineFact("report", Key.ofFact("score"));
+      context.startWorker();
+      context.waitUntilValid("report");
+      Program program = new Program("risk", List.of(), 1_000, 0);
+      context.writeChange(
+          Change.newBuilder()
+              .setRedefineFact(context.catalog.createDefinition("score", program, List.of()))
+              .build());
+      context.waitUntilValid("report");
+
+      context.writeChange(setVersion("risk", 2, false));
+      context.functionVersions.put("risk", 2);
+      context.runFor(2_000);
+
+      assertThat(context.collectNotices("report")).hasSize(3);
     }
   }
 

@@ -20,8 +20,8 @@ class ParkedRowTest {
 
   @SeededTest
   void readerOfAParkedChainBehindAnUndefinedFactIsWithdrawn(long seed) {
-    try (TestCluster context = startWithSmallWindow(seed)) {
-      String input = "undefined";
+    try (TestCluster context = startWithWindow(seed, 36)) {
+      String input = deleteNewFact(context);
       for (int level = 0; level < CHAIN_LENGTH; level++) {
         String key = context.findKey("level/" + level + "/", level % 2);
         context.defineFact(key, Key.ofFact(input));
@@ -41,7 +41,7 @@ class ParkedRowTest {
 
   @SeededTest
   void cycleOfParkedFactsFails(long seed) {
-    try (TestCluster context = startWithSmallWindow(seed)) {
+    try (TestCluster context = startWithWindow(seed, 8)) {
       List<String> keys =
           List.of(context.findKey("a", 0), context.findKey("b", 1), context.findKey("c", 0));
       for (int index = 0; index < keys.size(); index++) {
@@ -59,7 +59,7 @@ class ParkedRowTest {
   @SeededTest
   void reversedDependencyPassesTheKeysOfABlockedInputOn(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
-      defineBranch(context, "cost", Key.ofFact("price"), Key.ofFact("undefined"));
+      defineBranch(context, "cost", Key.ofFact("price"), Key.ofFact(deleteNewFact(context)));
       defineBranch(context, "price", Key.ofEvidence("fee"), Key.ofFact("tax"));
       context.defineFact("tax", Key.ofEvidence("vat"), Key.ofFact("cost"));
       context.startWorker();
@@ -73,15 +73,21 @@ class ParkedRowTest {
     }
   }
 
-  /** One task with a run fills the window, so each leaves it before a message can return. */
-  private static TestCluster startWithSmallWindow(long seed) {
+  /** A waiting task counts as ten. It leaves a half-full window before a message can return. */
+  private static TestCluster startWithWindow(long seed, int windowSize) {
     TestCluster context = new TestCluster(seed, 2);
     context.electLeader(TestCluster.SHARD_GROUP + 1, 0);
-    setHeapBytes(context, 16 * HeapBudgets.HEAP_BYTES_PER_TASK);
+    setHeapBytes(context, 2 * windowSize * HeapBudgets.HEAP_BYTES_PER_TASK);
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       context.network.setSendDelay(nodeId, 10 * Scheduler.MILLISECOND);
     }
     return context;
+  }
+
+  private static String deleteNewFact(TestCluster context) {
+    context.defineFact("deleted");
+    context.deleteFact("deleted");
+    return "deleted";
   }
 
   private static void defineBranch(TestCluster context, String key, Key ifEven, Key ifOdd) {
