@@ -45,3 +45,8 @@ Eager marks need a hand-off to each follower for each revision, and kept 38 fals
 - A restarted replica builds its index in one pass, of 25 s for 4.4 million facts. If all replicas restart together, repairs wait for that pass, as they did for the scan.
 - A logged watermark of repaired revisions would save the followers' searches. It is not built.
 - A killed leader on `fulwood-one-machine.json` has not been timed.
+
+## Bug
+
+The flag that a commit keeps its keys came from the old index, which had no functions. A commit whose input had moved to another function
+kept its old postings: it missed that function's next version, and its later removal stopped the node. A random seed found it within minutes, because a removal checks that its posting exists.

@@ -27,3 +27,13 @@ Each stale fact is a heap object. Beyond their limit, facts are skipped or evict
 | Ending a request with its last user | Under churn, no run saw a reply. Old tests passed only because another reader kept the request open. Up to 32 requests now stay for 2 s. |
 | Counting 384 bytes for each lease | It did not reduce those 512 tasks, and limited a small function to 28 leases. Reverted. |
 | Deferring every selected fact whose write is pending | One entry redefined 512 facts, which all became tasks at once and stayed queued. In a half-full window, the flow now pauses instead. |
+
+## Bugs that random seeds found
+
+About one seed in 100 with a small heap stalled, and one in 5,000 with a large one. `ParkedRowTest` has a case for each cause.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A reader of a long blocked chain kept its value. | A parked fact got a task to confirm its cause, and lost it before the reply. A watch does not report a new cause revision. | The task stays for 5 s, and its release repeats the readers' requests. |
+| A cycle never failed. | The origin's task started its probes at a reader's request, and parked readers send none. | A returned or arriving probe starts them. |
+| A listing lacked dependents, so a wait could end early. | A blocked fact passed on its stale commit, which named its present reader. That looked like superseded reads around a cycle, so the reader withheld its keys for ever. | The commit's keys are passed on with a version that stays current. Withheld keys now count as unknown. |

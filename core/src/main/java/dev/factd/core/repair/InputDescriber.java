@@ -1,6 +1,5 @@
 package dev.factd.core.repair;
 
-import java.util.concurrent.TimeUnit;
 import static dev.factd.core.table.RowTable.NO_ROW;
 
 import dev.factd.core.fact.Closure;
@@ -14,6 +13,7 @@ import dev.factd.core.wire.InputRequest;
 import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.InputUpdate;
 import dev.factd.core.wire.RunOutcome;
+import java.util.concurrent.TimeUnit;
 
 /** Describes a stale fact to its readers. A task and its status row have the same description. */
 final class InputDescriber implements InputPublisher.Repairs {
@@ -166,7 +166,8 @@ final class InputDescriber implements InputPublisher.Repairs {
   /** A failure depends only on its run. A blocked fact will probably read what its commit read. */
   private void setReads(FactRecord record, Closure reads, InputUpdate.Builder update) {
     if (update.getStatus() == InputStatus.INPUT_STATUS_BLOCKED && record.isCommitted()) {
-      // The commit is stale for good. Its versions would look like a run that is yet to be repeated.
+      // The commit is stale for good. Its versions would look like a run that is yet to be
+      // repeated.
       Closure committed = builder.expandClosure(record);
       for (int index = 0; index < committed.getEntryCount(); index++) {
         builder.addEntry(committed.getHash(index), MAX_VERSION);

@@ -1,11 +1,11 @@
 package dev.factd.core.fact;
 
-import dev.factd.core.index.ChangeQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.Members;
+import dev.factd.core.index.ChangeQueue;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.StoppedLoop;
 import dev.factd.core.shard.ShardHost;
@@ -146,7 +146,7 @@ class SplitExportTest {
             (_, method, _) ->
                 switch (method.getName()) {
                   case "getEvidence" -> new EvidenceTable();
- case "getChanges" -> new ChangeQueue();
+                  case "getChanges" -> new ChangeQueue();
                   case "createNoticeLog" -> new TestNoticeLog();
                   case "getPlannedShardMap" -> MAP;
                   case "getShardMap" -> MAP.withShardCount(1);

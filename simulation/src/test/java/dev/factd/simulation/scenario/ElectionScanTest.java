@@ -1,12 +1,12 @@
 package dev.factd.simulation.scenario;
 
-import dev.factd.protocol.Change;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.scenario.Inspections.setVersion;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;

@@ -20,7 +20,7 @@ class ParkedRowTest {
 
   @SeededTest
   void readerOfAParkedChainBehindAnUndefinedFactIsWithdrawn(long seed) {
-    try (TestCluster context = startWithWindow(seed, 36)) {
+    try (TestCluster context = startWithWindow(seed, 64)) {
       String input = deleteNewFact(context);
       for (int level = 0; level < CHAIN_LENGTH; level++) {
         String key = context.findKey("level/" + level + "/", level % 2);
@@ -51,7 +51,8 @@ class ParkedRowTest {
 
       context.runFor(20_000);
 
-      assertThat(keys).allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_FAILED);
+      assertThat(keys)
+          .allMatch(key -> context.lookupFact(0, key).getStatus() == FACT_STATUS_FAILED);
     }
   }
 
@@ -77,7 +78,7 @@ class ParkedRowTest {
   private static TestCluster startWithWindow(long seed, int windowSize) {
     TestCluster context = new TestCluster(seed, 2);
     context.electLeader(TestCluster.SHARD_GROUP + 1, 0);
-    setHeapBytes(context, 2 * windowSize * HeapBudgets.HEAP_BYTES_PER_TASK);
+    setHeapBytes(context, 2L * windowSize * HeapBudgets.HEAP_BYTES_PER_TASK);
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       context.network.setSendDelay(nodeId, 10 * Scheduler.MILLISECOND);
     }
