@@ -135,7 +135,12 @@ final class MemoryStorage implements ReplicaStorage {
     byte[] state = ByteBuffer.allocate(Long.BYTES).putLong(disk.snapshot.checksum()).array();
     try {
       Runnable installer = stateMachine.readSnapshot(new ByteArrayInputStream(state), releaser);
-      process.runAfterSnapshotDelay(() -> callback.accept(installer));
+      process.isLoadingSnapshot = true;
+      process.runAfterSnapshotDelay(
+          () -> {
+            process.isLoadingSnapshot = false;
+            callback.accept(installer);
+          });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,6 +1,7 @@
 package dev.factd.consensus.replica;
 
 import dev.factd.consensus.CommittedMembers;
+import dev.factd.consensus.Quorum;
 import dev.factd.consensus.raft.RaftConfig;
 import dev.factd.consensus.raft.RaftMessage;
 import dev.factd.consensus.raft.TestDisk;
@@ -22,6 +23,7 @@ final class NodeProcess implements ReplicaLoop, ReplicaNetwork {
   int maxDiskMillis = 5;
   boolean isCrashed;
   boolean isPaused;
+  boolean isLoadingSnapshot;
 
   private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> iterationEndTasks = new ArrayDeque<>();
@@ -109,7 +111,21 @@ final class NodeProcess implements ReplicaLoop, ReplicaNetwork {
 
   @Override
   public void sendMessage(int receiverId, RaftMessage message) {
+    if (message instanceof RaftMessage.AppendReply reply && reply.isAccepted()) {
+      checkPublishedQuorum();
+    }
     group.sendMessage(nodeId, receiverId, receiver -> receiver.receiveMessage(nodeId, message));
+  }
+
+  /** Another thread may answer a barrier as soon as an acknowledgement has left. */
+  private void checkPublishedQuorum() {
+    Quorum quorum = replica.getQuorum();
+    if (!quorum.equals(Quorum.UNKNOWN)) {
+      History.checkInvariant(!isLoadingSnapshot, "the quorum is unknown while a snapshot loads");
+      History.checkInvariant(
+          quorum.equals(replica.findCore().getQuorum(replica.getAppliedIndex())),
+          "the quorum has the configurations from the applied one to the end of the log");
+    }
   }
 
   @Override
