@@ -51,7 +51,11 @@ It does not have the files, the transport, replaced processes or the deletion of
 | A restarted voter ignores its lower bound | 9 |
 | An acknowledgement does not wait for the sync | 1 |
 | An entry of an earlier term is committed by counting | 0; `ReplicationTest` has that schedule |
-| The quorum has only the applied configuration | 0; `MemberChangeTest` tests the core's quorum |
+
+A quorum with only the applied configuration failed no seed, because one voter changes at a time. So each acknowledgement now also compares the published quorum with the log. Of 60 seeds,
+that mutation then fails 60, a quorum that stays known while a snapshot loads 57, and one that is published after the flush 25.
+
+With the first fix, seeds 0 to 11,499 had no violation of safety, and no stall but one kind. Seven of them restart the only voter of a forced group before it has promoted another.
+That wait is intended, so the test follows the status and passes `--trust-disk`.
 
 A wrong guess: the first version demoted two of five voters, and then lost two disks. The product never lets a quorum shrink below a majority of the replica count, so that stall was the test's fault.
-About one seed in 1,000 restarts the only voter of a forced group before it has promoted another. That wait is intended, so the test follows the status and passes `--trust-disk`.

@@ -87,6 +87,26 @@ class SnapshotTest {
     assertThat(group.getReplica(2).raisedLowerBound).isEqualTo(new LogPosition(EPOCH + 1, 2));
   }
 
+  @Test
+  void leaderStepsDownWhenItsDownloadOfAnEarlierEpochEnds() {
+    TestGroup group = TestGroup.startGroup(3, 3);
+    startEpoch(group.getReplica(2));
+    group.dropFilter = envelope -> envelope.message() instanceof RaftMessage.SnapshotOffer;
+    group.runElection(2);
+    TestReplica downloader = group.getReplica(1);
+    downloader.core.receiveMessage(
+        2, new RaftMessage.SnapshotOffer(EPOCH + 1, 0, group.getReplica(2).disk.snapshot));
+    Runnable download = downloader.pendingReads.remove();
+    group.isolateNodes(2);
+    group.runElection(1);
+    assertThat(downloader.core.isLeader()).isTrue();
+
+    download.run();
+
+    assertThat(downloader.core.isLeader()).isFalse();
+    assertThat(downloader.raisedLowerBound).isEqualTo(new LogPosition(EPOCH + 2, 2));
+  }
+
   private static void startEpoch(TestReplica replica) {
     replica.disk.snapshot =
         new SnapshotInfo(new LogPosition(EPOCH, EPOCH), replica.core.getMembership(), 0, 0);
