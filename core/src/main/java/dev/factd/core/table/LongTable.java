@@ -5,6 +5,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.Reference;
 import java.util.Arrays;
 import java.util.concurrent.locks.StampedLock;
 
@@ -16,11 +17,12 @@ import java.util.concurrent.locks.StampedLock;
  * <p>A large table has partitions, each for an equal range of tags. Their sizes differ, so that
  * they grow at different times and no put copies the whole table.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 public final class LongTable {
   /** One more than the highest unsigned tag. */
   public static final long TAG_LIMIT = 1L << 32;
 
-  private static final VarHandle SLOTS = ValueLayout.JAVA_LONG.arrayElementVarHandle();
+  private static final VarHandle LONGS = ValueLayout.JAVA_LONG.varHandle();
 
   private static final int PARTITION_COUNT = 128;
   private static final int MAX_UNPARTITIONED_SIZE = 300_000;
@@ -32,11 +34,27 @@ public final class LongTable {
   private static final int MAX_PROBE_LENGTH = 512;
   private static final double MIN_LOAD_FACTOR = 1.0 / 64;
 
+  /**
+   * An array of longs. It is accessed by address, since the checks of a segment take more
+   * instructions than a search, and so leave fewer cache misses in flight.
+   */
+  private static final class Partition {
+    final MemorySegment memory;
+    final long address;
+    final int length;
+
+    Partition(MemorySegment memory) {
+      this.memory = memory;
+      address = memory.address();
+      length = (int) (memory.byteSize() / Long.BYTES);
+    }
+  }
+
   // Only a removal moves entries within an array, so only a removal takes the write lock.
   private final StampedLock removalLock = new StampedLock();
   // Each has pairs of hash and value, with linear probing, and at least one empty slot. Growth
   // replaces the array.
-  private volatile MemorySegment[] partitions;
+  private volatile Partition[] partitions;
   private int[] partitionSizes;
   private int size;
   // Until the first put. The tables of fact and function versions are often empty.
@@ -53,7 +71,7 @@ public final class LongTable {
   }
 
   public long getMemoryBytes() {
-    return Arrays.stream(partitions).mapToLong(MemorySegment::byteSize).sum();
+    return Arrays.stream(partitions).mapToLong(array -> array.memory.byteSize()).sum();
   }
 
   /** Returns 0 if {@code hash} is absent. */
@@ -63,10 +81,11 @@ public final class LongTable {
     }
     long stamp = removalLock.tryOptimisticRead();
     long value = find(hash);
-    if (removalLock.validate(stamp)) {
-      return value;
-    }
-    stamp = removalLock.readLock();
+    return removalLock.validate(stamp) ? value : findWithLock(hash);
+  }
+
+  private long findWithLock(long hash) {
+    long stamp = removalLock.readLock();
     try {
       return find(hash);
     } finally {
@@ -80,15 +99,15 @@ public final class LongTable {
    */
   public void prefetch(long hash) {
     if (!isEmpty) {
-      MemorySegment[] arrays = partitions;
-      MemorySegment array = arrays[getPartition(arrays, hash)];
+      Partition[] arrays = partitions;
+      Partition array = arrays[getPartition(arrays, hash)];
       NativeMemory.retainLoad(read(array, getHome(arrays, array, hash)));
     }
   }
 
   private long find(long hash) {
-    MemorySegment[] arrays = partitions;
-    MemorySegment array = arrays[getPartition(arrays, hash)];
+    Partition[] arrays = partitions;
+    Partition array = arrays[getPartition(arrays, hash)];
     for (int index = getHome(arrays, array, hash); ; index = getNext(array, index)) {
       long stored = read(array, index);
       // An empty slot may keep an old value, and a client may ask for hash 0.
@@ -102,9 +121,9 @@ public final class LongTable {
 
   /** Returns the previous value, or 0. */
   public long put(long hash, long value) {
-    MemorySegment[] arrays = partitions;
+    Partition[] arrays = partitions;
     int partition = getPartition(arrays, hash);
-    MemorySegment array = arrays[partition];
+    Partition array = arrays[partition];
     int index = findSlot(arrays, array, hash);
     long previous = read(array, index) == 0 ? 0 : read(array, index + 1);
     write(array, index + 1, value);
@@ -114,7 +133,7 @@ public final class LongTable {
       }
       write(array, index, hash);
       size++;
-      double loadFactor = ++partitionSizes[partition] / (getLength(array) / 2.0);
+      double loadFactor = ++partitionSizes[partition] / (array.length / 2.0);
       int probeLength = getProbeLength(arrays, array, hash, index);
       if (loadFactor > (probeLength > MAX_PROBE_LENGTH ? MIN_LOAD_FACTOR : MAX_LOAD_FACTOR)) {
         grow(partition);
@@ -125,9 +144,9 @@ public final class LongTable {
 
   /** Returns the previous value, or 0. */
   public long remove(long hash) {
-    MemorySegment[] arrays = partitions;
+    Partition[] arrays = partitions;
     int partition = getPartition(arrays, hash);
-    MemorySegment array = arrays[partition];
+    Partition array = arrays[partition];
     int gap = findSlot(arrays, array, hash);
     if (read(array, gap) == 0) {
       return 0;
@@ -136,8 +155,7 @@ public final class LongTable {
     long stamp = removalLock.writeLock();
     for (int index = getNext(array, gap); read(array, index) != 0; index = getNext(array, index)) {
       int home = getHome(arrays, array, read(array, index));
-      if (Math.floorMod(index - home, getLength(array))
-          >= Math.floorMod(index - gap, getLength(array))) {
+      if (getDistance(array, home, index) >= getDistance(array, gap, index)) {
         write(array, gap, read(array, index));
         write(array, gap + 1, read(array, index + 1));
         gap = index;
@@ -154,7 +172,7 @@ public final class LongTable {
   public void collectRange(long firstTag, long endTag, LongList output) {
     long stamp = removalLock.readLock();
     try {
-      MemorySegment[] arrays = partitions;
+      Partition[] arrays = partitions;
       for (long tag = firstTag; tag < endTag; ) {
         long partitionEnd = (getPartition(arrays, tag << 32) + 1) * (TAG_LIMIT / arrays.length);
         collectInPartition(arrays, tag, Math.min(endTag, partitionEnd), output);
@@ -166,11 +184,11 @@ public final class LongTable {
   }
 
   private static void collectInPartition(
-      MemorySegment[] arrays, long firstTag, long endTag, LongList output) {
-    MemorySegment array = arrays[getPartition(arrays, firstTag << 32)];
+      Partition[] arrays, long firstTag, long endTag, LongList output) {
+    Partition array = arrays[getPartition(arrays, firstTag << 32)];
     int index = getHome(arrays, array, firstTag << 32);
     int homeCount = (getHome(arrays, array, (endTag - 1) << 32) - index) / 2 + 1;
-    for (int visited = 1; visited <= getLength(array) / 2; visited++) {
+    for (int visited = 1; visited <= array.length / 2; visited++) {
       long hash = read(array, index);
       if (hash == 0 && visited >= homeCount) {
         return;
@@ -193,35 +211,38 @@ public final class LongTable {
 
   /** Returns the number of slots that a search for {@code hash} skips. */
   int getProbeLength(long hash) {
-    MemorySegment[] arrays = partitions;
-    MemorySegment array = arrays[getPartition(arrays, hash)];
+    Partition[] arrays = partitions;
+    Partition array = arrays[getPartition(arrays, hash)];
     return getProbeLength(arrays, array, hash, findSlot(arrays, array, hash));
   }
 
-  private static int getProbeLength(
-      MemorySegment[] arrays, MemorySegment array, long hash, int index) {
-    return Math.floorMod(index - getHome(arrays, array, hash), getLength(array)) / 2;
+  private static int getProbeLength(Partition[] arrays, Partition array, long hash, int index) {
+    return getDistance(array, getHome(arrays, array, hash), index) / 2;
+  }
+
+  private static int getDistance(Partition array, int fromIndex, int toIndex) {
+    return toIndex - fromIndex + (toIndex < fromIndex ? array.length : 0);
   }
 
   private void grow(int partition) {
-    MemorySegment full = partitions[partition];
-    MemorySegment[] arrays;
+    Partition full = partitions[partition];
+    Partition[] arrays;
     if (partitions.length == 1
-        && (size > MAX_UNPARTITIONED_SIZE || getLength(full) / 2 > MAX_UNPARTITIONED_SLOT_COUNT)) {
+        && (size > MAX_UNPARTITIONED_SIZE || full.length / 2 > MAX_UNPARTITIONED_SLOT_COUNT)) {
       int[] sizes = new int[PARTITION_COUNT];
-      arrays = new MemorySegment[PARTITION_COUNT];
+      arrays = new Partition[PARTITION_COUNT];
       // Keys can be chosen to fall in one partition, so each is sized for what it receives.
-      for (int index = 0; index < getLength(full); index += 2) {
+      for (int index = 0; index < full.length; index += 2) {
         sizes[getPartition(arrays, read(full, index))] += read(full, index) == 0 ? 0 : 1;
       }
       Arrays.setAll(arrays, index -> allocatePartition(index, sizes[index]));
       partitionSizes = new int[arrays.length];
     } else {
       arrays = partitions.clone();
-      arrays[partition] = allocateSlots(getLength(full) / 2.0 * GROWTH_FACTOR);
+      arrays[partition] = allocateSlots(full.length / 2.0 * GROWTH_FACTOR);
       partitionSizes[partition] = 0;
     }
-    for (int index = 0; index < getLength(full); index += 2) {
+    for (int index = 0; index < full.length; index += 2) {
       long hash = read(full, index);
       if (hash != 0) {
         int target = getPartition(arrays, hash);
@@ -234,19 +255,18 @@ public final class LongTable {
     partitions = arrays;
   }
 
-  private static MemorySegment[] allocatePartitions(int expectedSize) {
-    MemorySegment[] arrays =
-        new MemorySegment[expectedSize > MAX_UNPARTITIONED_SIZE ? PARTITION_COUNT : 1];
+  private static Partition[] allocatePartitions(int expectedSize) {
+    Partition[] arrays = new Partition[expectedSize > MAX_UNPARTITIONED_SIZE ? PARTITION_COUNT : 1];
     Arrays.setAll(arrays, index -> allocatePartition(index, expectedSize / arrays.length));
     return arrays;
   }
 
-  private static MemorySegment allocatePartition(int partition, int expectedSize) {
+  private static Partition allocatePartition(int partition, int expectedSize) {
     double staggering = Math.pow(GROWTH_FACTOR, (double) partition / PARTITION_COUNT);
     return allocateSlots(1.1 * staggering * expectedSize / MAX_LOAD_FACTOR + 8);
   }
 
-  private static int findSlot(MemorySegment[] arrays, MemorySegment array, long hash) {
+  private static int findSlot(Partition[] arrays, Partition array, long hash) {
     int index = getHome(arrays, array, hash);
     while (read(array, index) != 0 && read(array, index) != hash) {
       index = getNext(array, index);
@@ -254,33 +274,33 @@ public final class LongTable {
     return index;
   }
 
-  private static int getPartition(MemorySegment[] arrays, long hash) {
+  private static int getPartition(Partition[] arrays, long hash) {
     return (int) (((hash >>> 32) * arrays.length) >>> 32);
   }
 
-  private static int getHome(MemorySegment[] arrays, MemorySegment array, long hash) {
+  private static int getHome(Partition[] arrays, Partition array, long hash) {
     long position = ((hash >>> 32) * arrays.length) & (TAG_LIMIT - 1);
-    return (int) ((position * (getLength(array) >>> 1)) >>> 32) << 1;
+    return (int) ((position * (array.length >>> 1)) >>> 32) << 1;
   }
 
-  private static int getNext(MemorySegment array, int index) {
-    return index + 2 == getLength(array) ? 0 : index + 2;
+  private static int getNext(Partition array, int index) {
+    return index + 2 == array.length ? 0 : index + 2;
   }
 
   // Off the heap, a table gets huge pages whatever the garbage collector.
-  private static MemorySegment allocateSlots(double count) {
-    return Arena.ofAuto().allocate(2L * Long.BYTES * (long) count, 2 * Long.BYTES);
+  private static Partition allocateSlots(double count) {
+    return new Partition(Arena.ofAuto().allocate(2L * Long.BYTES * (long) count, 2 * Long.BYTES));
   }
 
-  private static int getLength(MemorySegment array) {
-    return (int) (array.byteSize() >>> 3);
+  private static long read(Partition array, int index) {
+    long value =
+        (long) LONGS.getAcquire(NativeMemory.ALL, array.address + (long) index * Long.BYTES);
+    Reference.reachabilityFence(array);
+    return value;
   }
 
-  private static long read(MemorySegment array, int index) {
-    return (long) SLOTS.getAcquire(array, 0L, (long) index);
-  }
-
-  private static void write(MemorySegment array, int index, long value) {
-    SLOTS.setRelease(array, 0L, (long) index, value);
+  private static void write(Partition array, int index, long value) {
+    LONGS.setRelease(NativeMemory.ALL, array.address + (long) index * Long.BYTES, value);
+    Reference.reachabilityFence(array);
   }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 final class RecordHeap {
   private static final int PAGE_BYTES = 1 << 16;
-  private static final int MAX_PREFETCH_BYTES = 192;
+  private static final int MAX_PREFETCH_BYTES = 256;
   private static final int MAX_PAGES_PER_ALLOCATION = 256;
   static final int MAX_CELL_BYTES = 8192;
 
@@ -215,6 +215,7 @@ final class RecordHeap {
             ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, first)
                 ^ ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, Math.min(first + 64, last))
                 ^ ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, Math.min(first + 128, last))
+                ^ ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, Math.min(first + 192, last))
                 ^ ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, last));
       }
     }

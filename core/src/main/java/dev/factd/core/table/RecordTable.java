@@ -173,7 +173,10 @@ public final class RecordTable {
     long handle = handles.get(hash);
     if (heap.shouldReuseCell(handle, length)) {
       long stamp = freeLock.writeLock();
-      handles.put(hash, heap.overwrite(handle, source, offset, length));
+      long newHandle = heap.overwrite(handle, source, offset, length);
+      if (newHandle != handle) {
+        handles.put(hash, newHandle);
+      }
       freeLock.unlockWrite(stamp);
     } else {
       free(handles.put(hash, heap.store(source, offset, length)));
