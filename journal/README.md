@@ -68,6 +68,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Fact store](fact-store.md)
 - [Record format](record-format.md)
 - [Memory limits](memory-limits.md)
+- [Counting memory](memory-accounting.md)
 - [The minimum heap](minimum-heap.md)
 - [Limits that were missing](limits.md)
 - [JVM options](jvm-options.md)

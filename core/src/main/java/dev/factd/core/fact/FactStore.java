@@ -41,6 +41,7 @@ public final class FactStore {
   private final RecordTable facts;
   private final SegmentStore segments;
   private final Outbox outbox;
+  private final FirstCommitSizes firstCommitSizes = new FirstCommitSizes();
   private volatile Dictionary dictionary = Dictionary.EMPTY;
   private volatile long sweptRevision;
   private @Nullable Listener listener;
@@ -95,6 +96,17 @@ public final class FactStore {
 
   public MemorySize getMemorySize() {
     return facts.getMemorySize().plus(segments.table.getMemorySize());
+  }
+
+  /** See {@link FirstCommitSizes#estimateGrowth}. */
+  public MemorySize estimateFirstCommits() {
+    return firstCommitSizes.estimateGrowth();
+  }
+
+  /** See {@link RecordTable#setTight}. */
+  public void setTight(boolean isTight) {
+    facts.setTight(isTight);
+    segments.table.setTight(isTight);
   }
 
   public boolean needsCompaction() {
@@ -215,13 +227,8 @@ public final class FactStore {
   }
 
   void putFact(long hash, byte[] source, int offset, int length) {
-    // A record's segments are stored before it, so most snapshots skip the reference counts.
-    if (listener == null && segments.table.getSize() == 0) {
-      facts.put(hash, source, offset, length);
-    } else {
-      byte[] bytes = Arrays.copyOfRange(source, offset, offset + length);
-      replaceFact(hash, new FactRecord(hash, bytes, dictionary));
-    }
+    byte[] bytes = Arrays.copyOfRange(source, offset, offset + length);
+    replaceFact(hash, new FactRecord(hash, bytes, dictionary));
   }
 
   /** See {@link Listener#onRecommit}. It reads neither record. */
@@ -235,8 +242,7 @@ public final class FactStore {
   /** Replaces a fact by {@code encoding}, which has an empty value in place of the stored one. */
   void putKeepingValue(long hash, byte[] encoding) {
     FactRecord stored = requireNonNull(getCopy(hash), "the log keeps the value of an absent fact");
-    byte[] bytes = new FactRecord(hash, encoding, dictionary).withValueOf(stored).getBytes();
-    putFact(hash, bytes, 0, bytes.length);
+    replaceFact(hash, new FactRecord(hash, encoding, dictionary).withValueOf(stored));
   }
 
   void deleteFact(long hash) {
@@ -256,6 +262,7 @@ public final class FactStore {
       }
       facts.put(hash, next.getBytes());
     }
+    firstCommitSizes.recordChange(previous, next);
     if (listener != null) {
       listener.onFactChange(hash, previous, next);
     }
@@ -264,6 +271,7 @@ public final class FactStore {
   void clearFacts() {
     facts.collectAll().forEach(this::deleteFact);
     dictionary = Dictionary.EMPTY;
+    firstCommitSizes.clear();
   }
 
   private void addSegmentReferences(FactRecord record, int delta) {
@@ -417,7 +425,9 @@ public final class FactStore {
     store.entryOrdinal = input.readLong();
     store.dictionary = Dictionary.readFrom(input);
     RecordTable.readRecords(input, store::addSegment);
-    RecordTable.readRecords(input, (hash, bytes) -> store.putFact(hash, bytes, 0, bytes.length));
+    RecordTable.readRecords(
+        input,
+        (hash, bytes) -> store.replaceFact(hash, new FactRecord(hash, bytes, store.dictionary)));
     store.outbox.readFrom(input);
     return store;
   }

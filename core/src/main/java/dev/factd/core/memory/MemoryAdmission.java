@@ -1,5 +1,6 @@
 package dev.factd.core.memory;
 
+import dev.factd.core.fact.FirstCommitSizes;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.MemoryLimit;
 import java.util.ArrayDeque;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * that no report reflects yet. Thread-safe.
  */
 public final class MemoryAdmission {
-  /** A definition reserves this for its first commit, and for the leader's index. */
-  public static final int RESERVED_COMMIT_BYTES = 192;
+  /** Every definition has reserved at least this for its first commit. */
+  public static final int RESERVED_COMMIT_BYTES = FirstCommitSizes.MIN_COMMIT_BYTES;
 
   // Covers the application on a follower, its next heartbeat, and the gossip of that heartbeat.
   private static final int UNREPORTED_UPDATE_COUNT = 5;

@@ -87,10 +87,13 @@ public enum MemoryLevel {
         };
     return String.format(
         Locale.ROOT,
-        "over %d%% of %s (%d MiB)",
+        "over %d%% of %s (%d MiB)%s",
         getPercent(limit),
         name,
-        limit.getLimitBytes() >> 20);
+        limit.getLimitBytes() >> 20,
+        compareTo(GROWTH) < 0 && limit.getExpectedBytes() > limit.getLimitBytes() / 4
+            ? ", much of it expected for facts without a value, until their workers run"
+            : "");
   }
 
   /** Returns the part of {@code size} that counts toward a limit of this {@code kind}. */

@@ -54,6 +54,15 @@ public final class MemoryReports {
     return "";
   }
 
+  /** Whether the node refuses longer values for lack of off-heap memory. */
+  public boolean isShortOffHeap(int nodeId) {
+    return getLimits(nodeId).stream()
+        .anyMatch(
+            limit ->
+                limit.getKind() != MemoryLimit.Kind.KIND_HEAP
+                    && MemoryLevel.GROWTH.getHeadroomBytes(limit) == 0);
+  }
+
   int getNodeCount() {
     return latestLimits.size();
   }

@@ -1,18 +1,14 @@
 package dev.factd.core.node;
 
-import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
-import dev.factd.core.memory.MemoryAdmission;
-import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.table.MemorySize;
 import dev.factd.protocol.ShardMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
-/** Estimates the future memory of a shard from a sample of its facts. */
+/** Estimates what a storm, a recovery or a split adds to a shard. */
 final class MemoryForecast {
   private static final int COMMIT_SAMPLE_SIZE = 32;
   private static final int SPLIT_SAMPLE_SIZE = 256;
@@ -23,28 +19,6 @@ final class MemoryForecast {
   private static final long MIN_8_BYTE_VARINT = 1L << 49;
 
   private MemoryForecast() {}
-
-  /** Returns what the facts that have no commit will add. */
-  static MemorySize estimateFirstCommits(FactStore store) {
-    List<FactRecord> sample = sampleFacts(store, COMMIT_SAMPLE_SIZE);
-    ClosureBuilder builder = new ClosureBuilder();
-    List<MemorySize> sizes =
-        sample.stream()
-            .filter(FactRecord::isCommitted)
-            .map(
-                record ->
-                    MemorySize.ofRecord(record.getBytes().length)
-                        .plus(DependencyIndex.estimatePostings(builder.expandClosure(record))))
-            .sorted(Comparator.comparingLong(MemorySize::getTotalBytes))
-            .toList();
-    // The lower median of at least two, so that no single large value decides.
-    MemorySize size = sizes.size() < 2 ? MemorySize.ZERO : sizes.get((sizes.size() - 1) / 2);
-    if (size.getTotalBytes() < MemoryAdmission.RESERVED_COMMIT_BYTES) {
-      size = MemorySize.ofOffHeap(MemoryAdmission.RESERVED_COMMIT_BYTES);
-    }
-    double uncommittedShare = (double) (sample.size() - sizes.size()) / Math.max(1, sample.size());
-    return size.multipliedBy(uncommittedShare * store.getTable().getSize());
-  }
 
   /**
    * Returns what the commits grow by after the first recovery or restore. It raises versions,
@@ -66,35 +40,16 @@ final class MemoryForecast {
         sampleBytes * store.getTable().getSize() / Math.max(1, sample.size()));
   }
 
-  /** Returns the memory of the reverse index of a replica. */
-  private static MemorySize estimateIndex(FactStore store) {
-    List<FactRecord> sample = sampleFacts(store, COMMIT_SAMPLE_SIZE);
-    ClosureBuilder builder = new ClosureBuilder();
-    // An entry of a segment is at least about as large as its posting.
-    long segmentBytes = store.getSegments().getTable().getMemorySize().getTotalBytes();
-    return sample.stream()
-        .filter(FactRecord::isCommitted)
-        .map(record -> DependencyIndex.estimatePostings(builder.expandClosure(record)))
-        .reduce(MemorySize.ZERO, MemorySize::plus)
-        .multipliedBy((double) store.getTable().getSize() / Math.max(1, sample.size()))
-        .plus(MemorySize.ofOffHeap(segmentBytes));
-  }
-
   /** Returns what a replica adds if it leads, and all its facts are stale. */
   static MemorySize estimateStorm(FactStore store) {
     return MemorySize.ofOffHeap((long) STALE_FACT_BYTES * store.getTable().getSize());
-  }
-
-  /** Returns the memory of a replica once all its facts have a commit. */
-  static MemorySize estimateReplica(FactStore store) {
-    return store.getMemorySize().plus(estimateFirstCommits(store)).plus(estimateIndex(store));
   }
 
   /**
    * Returns the memory of a replica of the last shard of {@code map}, whose parent is {@code
    * store}. Tags can put any share of the facts in the child, and it gets all segments.
    */
-  static MemorySize estimateChild(FactStore store, ShardMap map) {
+  static MemorySize estimateChild(FactStore store, MemorySize parentSize, ShardMap map) {
     long sampleBytes = 0;
     long childBytes = 0;
     for (FactRecord record : sampleFacts(store, SPLIT_SAMPLE_SIZE)) {
@@ -104,7 +59,7 @@ final class MemoryForecast {
       }
     }
     MemorySize segmentSize = store.getSegments().getTable().getMemorySize();
-    return estimateReplica(store)
+    return parentSize
         .minus(segmentSize)
         .getIncrease()
         .multipliedBy((double) childBytes / Math.max(1, sampleBytes))

@@ -47,8 +47,9 @@ final class MemoryReporter {
   void tick() {
     member.getEvidence().compact(COMPACTION_STEP_SIZE);
     compactingIntervalCount = Math.max(0, compactingIntervalCount - 1);
+    boolean isTight = reports.isShortOffHeap(member.getConfig().nodeId());
     for (ShardReplica replica : member.shards.getReplicas()) {
-      if (replica.compact(COMPACTION_STEP_SIZE)) {
+      if (replica.compact(COMPACTION_STEP_SIZE, isTight)) {
         compactingIntervalCount = COMPACTION_REPORT_COUNT;
       }
     }
@@ -77,7 +78,7 @@ final class MemoryReporter {
       FactStore store = member.getLocalStore(shard);
       MemorySize shardSize = reports.getShardSize(shard);
       if (replica != null && store != null) {
-        expectedSize = expectedSize.plus(MemoryForecast.estimateFirstCommits(store));
+        expectedSize = expectedSize.plus(store.estimateFirstCommits());
         epochSize = epochSize.plus(MemoryForecast.estimateEpochGrowth(store));
         stormSize =
             stormSize.plus(
@@ -85,7 +86,7 @@ final class MemoryReporter {
                     .minus(replica.getStaleMemorySize())
                     .getIncrease());
         if (replica.getLeadership() != null && shard < member.getShardCount()) {
-          addShardSizes(report, shard, store);
+          addShardSizes(report, shard, replica, store);
         }
       } else if (replica != null
           && shardSize != null
@@ -112,13 +113,19 @@ final class MemoryReporter {
         MemoryLevel.selectBytes(size, limit.getKind()) - limit.getLimitBytes() / ALLOWANCE_DIVISOR);
   }
 
-  private void addShardSizes(MemoryReport.Builder report, int shard, FactStore store) {
-    addShardSize(report, shard, MemoryForecast.estimateReplica(store));
+  private void addShardSizes(
+      MemoryReport.Builder report, int shard, ShardReplica replica, FactStore store) {
+    MemorySize size =
+        replica
+            .getMemorySize()
+            .minus(replica.getStaleMemorySize())
+            .plus(store.estimateFirstCommits());
+    addShardSize(report, shard, size);
     ShardMap map = member.getShardMap();
     int child = map.shardCount();
     if (child < ShardMap.MAX_SHARD_COUNT && map.getParent(child) == shard) {
       addShardSize(
-          report, child, MemoryForecast.estimateChild(store, map.withShardCount(child + 1)));
+          report, child, MemoryForecast.estimateChild(store, size, map.withShardCount(child + 1)));
     }
   }
 

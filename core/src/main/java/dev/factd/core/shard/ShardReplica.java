@@ -221,7 +221,8 @@ public final class ShardReplica implements StateMachine {
   }
 
   /** Returns whether there is work. See {@link dev.factd.core.table.RecordTable#compact}. */
-  public boolean compact(int count) {
+  public boolean compact(int count, boolean isTight) {
+    store.setTight(isTight);
     boolean needsCompaction = store.needsCompaction();
     if (needsCompaction) {
       loop.execute(() -> store.compact(count));

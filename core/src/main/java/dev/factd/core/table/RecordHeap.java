@@ -36,6 +36,7 @@ final class RecordHeap {
 
   // Up to one part in this many of the pages may be free before an evacuation starts.
   private static final int SLACK_DIVISOR = 16;
+  private static final int TIGHT_SLACK_DIVISOR = 64;
 
   /** Pages that are allocated and released together. */
   private static final class Allocation {
@@ -95,6 +96,11 @@ final class RecordHeap {
   // The size classes that have a current page.
   private int sizeClassCount;
   private int evacuatingCount;
+  private volatile int slackDivisor = SLACK_DIVISOR;
+
+  void setTight(boolean isTight) {
+    slackDivisor = isTight ? TIGHT_SLACK_DIVISOR : SLACK_DIVISOR;
+  }
 
   MemorySize getMemorySize() {
     return new MemorySize(largeBytes, (long) pageCount * PAGE_BYTES, hugeArrayBytes);
@@ -266,7 +272,7 @@ final class RecordHeap {
   boolean isFragmented() {
     long pageBytes = (long) pageCount * PAGE_BYTES;
     return pageBytes - liveCellBytes
-        > pageBytes / SLACK_DIVISOR + (long) sizeClassCount * PAGE_BYTES;
+        > pageBytes / slackDivisor + (long) sizeClassCount * PAGE_BYTES;
   }
 
   boolean isEvacuating() {
@@ -281,7 +287,7 @@ final class RecordHeap {
   /** Selects the emptiest allocations for release. */
   void startEvacuation() {
     List<Allocation> candidates = new ArrayList<>(allocations);
-    candidates.removeIf(allocation -> allocation.getUtilization() > 1 - 1.0 / SLACK_DIVISOR);
+    candidates.removeIf(allocation -> allocation.getUtilization() > 1 - 1.0 / slackDivisor);
     // The newest one is still being filled. Its records would only move to another new one, and
     // could use up the budget of every evacuation.
     Allocation newest = allocations.getLast();
@@ -291,7 +297,7 @@ final class RecordHeap {
             .thenComparingDouble(Allocation::getUtilization));
     // An evacuation may allocate all that it moves before it releases any memory.
     long pageBytes = (long) pageCount * PAGE_BYTES;
-    long budgetBytes = Math.max(pageBytes / 2, pageBytes - liveCellBytes) / SLACK_DIVISOR;
+    long budgetBytes = Math.max(pageBytes / 2, pageBytes - liveCellBytes) / slackDivisor;
     for (Allocation allocation : candidates) {
       if (isEvacuating() && allocation.liveBytes > budgetBytes) {
         break;
@@ -357,7 +363,7 @@ final class RecordHeap {
   private Page takeEmptyPage(int cellBytes) {
     if (emptyPages.isEmpty()) {
       Allocation allocation =
-          new Allocation(Math.clamp(pageCount / (2 * SLACK_DIVISOR), 1, MAX_PAGES_PER_ALLOCATION));
+          new Allocation(Math.clamp(pageCount / (2 * slackDivisor), 1, MAX_PAGES_PER_ALLOCATION));
       allocations.add(allocation);
       allocationsByAddress.put(allocation.memory.address(), allocation);
       Collections.addAll(emptyPages, allocation.pages);

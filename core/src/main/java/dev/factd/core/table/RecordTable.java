@@ -53,6 +53,14 @@ public final class RecordTable {
     return heap.getMemorySize().plus(MemorySize.ofOffHeap(handles.getMemoryBytes()));
   }
 
+  /**
+   * A tight table is compacted at a quarter of the usual free space, which costs more copying. Any
+   * thread may call this.
+   */
+  public void setTight(boolean isTight) {
+    heap.setTight(isTight);
+  }
+
   /** Whether {@link #compact} has work. Exact on the writer thread, otherwise recent. */
   public boolean needsCompaction() {
     return heap.isEvacuating() || heap.isFragmented();

@@ -234,6 +234,24 @@ class RecordTableTest {
   }
 
   @Test
+  void tightTableReleasesFreeSpaceThatAnotherKeeps() {
+    int count = 200_000;
+    RecordTable table = new RecordTable(count);
+    IntStream.range(0, count).forEach(index -> table.put(getHash(index), new byte[200]));
+    IntStream.range(0, count / 33).forEach(index -> table.remove(getHash(33 * index)));
+    long looseBytes = table.getMemorySize().offHeapBytes();
+    assertThat(table.needsCompaction()).isFalse();
+
+    table.setTight(true);
+    for (int step = 0; step < 1_000 && table.needsCompaction(); step++) {
+      table.compact(count);
+    }
+
+    assertThat(table.needsCompaction()).isFalse();
+    assertThat(looseBytes - table.getMemorySize().offHeapBytes()).isGreaterThan(count * 200L / 64);
+  }
+
+  @Test
   void compactionReleasesTheMemoryOfRemovedRecordsWhileAReaderRuns() {
     int count = 40_000;
     RecordTable table = new RecordTable(count);

@@ -1,6 +1,5 @@
 package dev.factd.simulation.scenario;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,7 +17,6 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +24,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each node has a memory limit that its tables count against, and none may exceed it. */
 class MemoryAdmissionTest {
@@ -218,9 +215,6 @@ class MemoryAdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Before a shard has commits, the forecast counts 192 bytes for each",
-      withExceptions = OpenBugException.class)
   void factsThatAreAdmittedBeforeAnyCommitGetTheirValues() {
     try (TestCluster context = new TestCluster(8)) {
       limitMemory(context, 3, 4_000_000);
@@ -237,7 +231,7 @@ class MemoryAdmissionTest {
       context.startWorker();
       context.runFor(30_000);
 
-      assertBugIsFixed(() -> assertThat(getStaleCount(context)).isZero());
+      assertThat(getStaleCount(context)).isZero();
     }
   }
 

@@ -102,21 +102,24 @@ class MemoryLimitsTest {
     }
   }
 
-  /** 1,000 facts have no worker. Like the others, each will need 300 bytes of postings. */
+  /** 1,000 facts have no worker. Like the others, each will need 400 bytes, and 250 of postings. */
   @Test
   void factsWithoutACommitCountWithTheirFuturePostings() {
     try (TestCluster context = new TestCluster(1)) {
       Key[] inputs = createRateKeys("r", 30);
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
       for (int index = 0; index < 1_000; index++) {
         context.defineFact("quote/" + index, inputs);
-        context.defineFact("fee/" + index, new Program("missing", List.of(), 10, 0));
+        worker.commitJob(worker.takeJob());
       }
-      context.startWorker();
-      context.runFor(5_000);
+      worker.close();
+      for (int index = 0; index < 1_000; index++) {
+        context.defineFact("fee/" + index, inputs);
+      }
 
-      setUsedPercent(context, 71);
+      setUsedPercent(context, 68);
       assertThat(context.getStatus(1).getMemoryShortage()).contains("75%");
-      setUsedPercent(context, 67);
+      setUsedPercent(context, 65);
       assertThat(context.getStatus(1).getMemoryShortage()).isEmpty();
     }
   }

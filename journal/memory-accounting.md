@@ -1,0 +1,40 @@
+# Counting memory
+
+## Problem
+
+Admission ([memory-limits.md](memory-limits.md)) compared a step with the last reports, but much of what a node would add was estimated
+from a sample of 32 records, or not reserved at all. Three known issues followed, and a fourth appeared with the status rows.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| `OutOfMemoryError` from `explain` calls after a redefinition of large facts | Every write of a fact logged its value, and `explain` wrote to a full log. | A write that keeps a value of 256 bytes or more logs none. An append needs a reservation. |
+| New facts stayed FAILED | Before any commit, the sample had no size, and each fact counted as 192 bytes. A sample also mixed all functions. | `FirstCommitSizes` counts the facts without a commit, and the first commits of each function. |
+| Facts stayed STALE after mass failures on a node at 90% | Records that change their cell size leave free cells. A compaction started at 6.25% free, but only 3% lie between two levels. | Above the 90% level, a table is compacted at 1.6% free. |
+| A storm took a node to 110% of its limit | Its status rows counted as expected bytes, which growing values may use. | `MemoryLimit.reserved_bytes` counts at every level. |
+
+## The size of a fact that has never run
+
+It cannot be known, so the only choice is where to be wrong.
+
+| Option | Assessment |
+| --- | --- |
+| 192 bytes, as before | A function with 30 inputs needs 650. The node admits facts that it can never complete, and only deletes or more memory help. |
+| The mean of the shard's other functions | It is wrong in the same way for each new function. |
+| The value limit of 1 MiB | It is safe, and refuses an import after 20,000 facts. |
+| **1 KiB, or 192 bytes and 32 for each hint, until the function has two commits** | Chosen. A wrong guess is a refusal that names its remedy, and that ends once the workers run. |
+
+A function whose commits exceed 1 KiB can still overfill a node, if all its facts are defined before the first one runs. Those facts are FAILED
+with a message, and the node keeps running.
+
+The mean leaves out the largest commit. With the plain mean, one value of 1 MB among 20 facts forecast 19 MB.
+
+## Wrong guesses
+
+- The test of mass failures passed after the status rows, and failed after the record grew by 19 bytes. I suspected the withdrawals. They added
+  3% to the table; the rest was the storm's rows, 141 bytes a fact at this small size. The test had set its limit while the load was still
+  running, so it had included most rows by accident. It now measures a whole storm first, and a second test reaches the level by admitted steps.
+- A withdrawal that never changes its cell would need 8 spare bytes in every commit, or would have to overwrite the commit's time. Neither was built.
+
+## Still sampled
+
+The growth after a recovery, and the share of a split's child. Both are forecasts for rare steps, and no admitted step relies on them.
