@@ -20,6 +20,7 @@ from factd import (
     LookupResult,
     NoticeBatch,
     Publisher,
+    RolloutState,
     Worker,
     WriteOutcome,
 )
@@ -132,6 +133,31 @@ class Operations:
 
     def deploy_version(self, function: str, version: int) -> None:
         self._client.set_function_version(function, version)
+
+    def start_rollout(self, function: str, version: int, percent: float) -> None:
+        self._client.start_rollout(function, version, percent)
+
+    def pause_rollout(self, function: str) -> None:
+        self._client.pause_rollout(function)
+
+    def resume_rollout(self, function: str) -> None:
+        self._client.resume_rollout(function)
+
+    def abort_rollout(self, function: str) -> int:
+        return self._client.abort_rollout(function).revision
+
+    def wait_for_rollout(self, function: str, timeout_s: int) -> tuple[str, int]:
+        rollout = self._client.wait_for_rollout(function, timeout_s)
+        return RolloutState.Name(rollout.state), rollout.moved_count
+
+    def list_worker_versions(self, function: str) -> tuple[list[int], list[int]]:
+        """Return the function's versions that have a worker, from the list of functions and from that of workers."""
+        functions = [info for info in self._client.list_functions() if info.function == function]
+        offers = [offer for worker in self._client.list_workers() for offer in worker.functions]
+        return (
+            [workers.version for info in functions for workers in info.workers],
+            sorted(offer.version for offer in offers if offer.function == function),
+        )
 
     def start_worker(self, function: str, version: int, slots: int, timeout_s: int, shutdown_timeout_s: int) -> None:
         self._worker = Worker(

@@ -298,6 +298,29 @@ def test_function_version_needs_a_worker(sdk: Driver, name: str) -> None:
     assert look_up(sdk, name) == "VALID xx"
 
 
+def test_rollout_moves_a_share_of_the_facts_and_is_aborted(sdk: Driver, name: str) -> None:
+    keys = [f"{name}/{index}" for index in range(300)]
+    sdk.call("define", name, dict.fromkeys(keys, "pad:1"))
+    start_worker(sdk, name)
+    assert sdk.call("lookup", keys, TIMEOUT_S) == ["VALID x"] * len(keys)
+    for operation, *arguments in [("start_rollout", name, 2, 10), ("abort_rollout", name)]:
+        with pytest.raises(DriverError, match=r"^Permanent"):
+            sdk.call(str(operation), *arguments)
+    start_worker(sdk, name, version=2)
+    wait_until(lambda: sdk.call("list_worker_versions", name) == [[1, 2], [1, 2]])
+
+    sdk.call("start_rollout", name, 2, 10)
+    sdk.call("pause_rollout", name)
+    assert sdk.call("wait_for_rollout", name, TIMEOUT_S)[0] == "ROLLOUT_STATE_PAUSED"
+    sdk.call("resume_rollout", name)
+    state, moved_count = sdk.call("wait_for_rollout", name, TIMEOUT_S)
+    assert state == "ROLLOUT_STATE_AT_TARGET"
+    assert 0 < moved_count < len(keys) / 4
+
+    assert sdk.call("wait_for_repairs", sdk.call("abort_rollout", name), TIMEOUT_S) == [True, 0]
+    assert sdk.call("wait_for_rollout", name, TIMEOUT_S)[0] == "ROLLOUT_STATE_ABORTED"
+
+
 def test_function_that_times_out_frees_its_slot(sdk: Driver, name: str) -> None:
     start_worker(sdk, name, slots=1, timeout_s=1)
     sdk.call("define", name, {f"{name}/hung": "sleep:3600000"})

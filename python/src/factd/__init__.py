@@ -9,6 +9,7 @@ from factd.publisher import Publisher
 from factd.v1.common_pb2 import Definition, ErrorCode, InputKey, KeyKind
 from factd.v1.evidence_pb2 import WriteOutcome
 from factd.v1.facts_pb2 import FactStatus, LookupResult
+from factd.v1.functions_pb2 import RolloutState
 from factd.v1.notices_pb2 import Notice, NoticeBatch
 from factd.worker import Function, Worker
 
@@ -31,6 +32,7 @@ __all__ = [
     "PermanentError",
     "Publisher",
     "RetryableError",
+    "RolloutState",
     "UnknownOutcomeError",
     "Worker",
     "WriteOutcome",

@@ -258,4 +258,4 @@ def _get_key(change: Change) -> Key:
         case "set_hold_policy":
             return "hold policy", change.set_hold_policy.prefix
         case _:
-            return "function", change.set_function_version.function
+            return "function", change.set_function_version.function or change.change_rollout.function

@@ -44,6 +44,19 @@ from factd.v1.facts_pb2 import (
     ScanFactsResponse,
     ScannedFact,
 )
+from factd.v1.functions_pb2 import (
+    FunctionInfo,
+    GetRolloutRequest,
+    ListFunctionsRequest,
+    ListFunctionsResponse,
+    ListWorkersRequest,
+    ListWorkersResponse,
+    Rollout,
+    RolloutAction,
+    RolloutChange,
+    RolloutState,
+    WorkerInfo,
+)
 from factd.v1.notices_pb2 import (
     CreateRequestIdRequest,
     CreateRequestIdResponse,
@@ -56,6 +69,7 @@ from factd.v1.notices_pb2 import (
 from factd.v1.repairs_pb2 import ListedFact, ListFactsRequest, ListFactsResponse, RepairProgress, WaitForRepairsRequest
 
 _REPAIR_POLL_S = 1
+_ROLLOUT_POLL_S = 0.05
 
 _Page = TypeVar("_Page", ScanEvidenceResponse, ScanFactsResponse, ListFactsResponse)
 
@@ -181,6 +195,52 @@ class Client:
         change = FunctionVersion(function=function, version=version, require_worker=not force)
         return self.write([Change(set_function_version=change)])
 
+    def start_rollout(
+        self, function: str, version: int, percent: float = 100, *, max_failed_count: int = 0, force: bool = False
+    ) -> WriteResponse:
+        """Move `percent` of the function's facts to `version`, a few at a time, or change that rollout's percentage.
+
+        It pauses when more than `max_failed_count` facts newly fail. Without `force`, a worker must offer `version`.
+        """
+        change = RolloutChange(
+            function=function,
+            version=version,
+            percent=percent,
+            max_failed_count=max_failed_count,
+            require_worker=not force,
+        )
+        return self.write([Change(change_rollout=change)])
+
+    def pause_rollout(self, function: str) -> WriteResponse:
+        return self._change_rollout(function, RolloutAction.ROLLOUT_ACTION_PAUSE)
+
+    def resume_rollout(self, function: str) -> WriteResponse:
+        """Continue a paused rollout, and accept its failures so far."""
+        return self._change_rollout(function, RolloutAction.ROLLOUT_ACTION_RESUME)
+
+    def abort_rollout(self, function: str) -> WriteResponse:
+        """Return the moved facts to the previous version. A wait for the revision covers their repairs."""
+        return self._change_rollout(function, RolloutAction.ROLLOUT_ACTION_ABORT)
+
+    def get_rollout(self, function: str) -> Rollout:
+        return send_read(self._cluster, "GetRollout", GetRolloutRequest(function=function), Rollout)
+
+    def wait_for_rollout(self, function: str, timeout_s: float) -> Rollout:
+        """Return the function's rollout when it is not RUNNING, or else after `timeout_s`."""
+        deadline = time.monotonic() + timeout_s
+        while True:
+            rollout = self.get_rollout(function)
+            if rollout.state != RolloutState.ROLLOUT_STATE_RUNNING or time.monotonic() >= deadline:
+                return rollout
+            time.sleep(_ROLLOUT_POLL_S)
+
+    def list_functions(self) -> list[FunctionInfo]:
+        """Return the functions that have a worker or a stale fact, or whose version was ever set."""
+        return list(send_read(self._cluster, "ListFunctions", ListFunctionsRequest(), ListFunctionsResponse).functions)
+
+    def list_workers(self) -> list[WorkerInfo]:
+        return list(send_read(self._cluster, "ListWorkers", ListWorkersRequest(), ListWorkersResponse).workers)
+
     def lookup(self, key: str, *, wait_s: float = 0, include_stale_value: bool = False) -> LookupResult:
         """Return a fact, whose `value` is set only if it is VALID. `wait_s` waits for a repair, and prioritizes it."""
         detect_fork()
@@ -284,6 +344,9 @@ class Client:
 
     def get_topology(self) -> Topology:
         return fetch_topology(self._cluster)
+
+    def _change_rollout(self, function: str, action: RolloutAction) -> WriteResponse:
+        return self.write([Change(change_rollout=RolloutChange(function=function, action=action))])
 
     def _define_batch(self, definitions: list[Definition]) -> DefineResponse:
         deadline = self._cluster.compute_deadline()

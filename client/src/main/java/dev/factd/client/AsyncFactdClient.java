@@ -15,10 +15,12 @@ import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.FunctionInfo;
 import dev.factd.protocol.FunctionVersion;
 import dev.factd.protocol.GetNodeStatusRequest;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.GetRolloutRequest;
 import dev.factd.protocol.GetTopologyRequest;
 import dev.factd.protocol.HoldPolicy;
 import dev.factd.protocol.InitClusterRequest;
@@ -26,6 +28,10 @@ import dev.factd.protocol.InitClusterResponse;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
+import dev.factd.protocol.ListFunctionsRequest;
+import dev.factd.protocol.ListFunctionsResponse;
+import dev.factd.protocol.ListWorkersRequest;
+import dev.factd.protocol.ListWorkersResponse;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
@@ -33,6 +39,10 @@ import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Put;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.Rollout;
+import dev.factd.protocol.RolloutAction;
+import dev.factd.protocol.RolloutChange;
+import dev.factd.protocol.RolloutState;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
@@ -43,6 +53,7 @@ import dev.factd.protocol.Topology;
 import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.UnsubscribeResponse;
 import dev.factd.protocol.WaitForRepairsRequest;
+import dev.factd.protocol.WorkerInfo;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import io.grpc.MethodDescriptor;
@@ -59,6 +70,10 @@ import java.util.function.LongFunction;
  * FactdException}. It completes on the client's I/O thread, so its callbacks must not block.
  */
 public final class AsyncFactdClient {
+  // Below the delay after which a read is hedged.
+  private static final int REPAIR_POLL_WAIT_MILLIS = 20;
+  private static final Duration ROLLOUT_POLL_INTERVAL = Duration.ofMillis(50);
+
   private final Cluster cluster;
   private final KeyLocks locks;
   private final LookupPipeline lookups;
@@ -179,6 +194,88 @@ public final class AsyncFactdClient {
                     .setFunction(function)
                     .setVersion(version)
                     .setRequireWorker(true)));
+  }
+
+  /**
+   * Starts to move {@code percent} of the function's facts to {@code version}, a few at a time, or
+   * changes the percentage of that rollout. It is refused unless a connected worker has the
+   * version.
+   */
+  public CompletableFuture<WriteResponse> startRollout(
+      String function, int version, double percent) {
+    return changeRollout(
+        RolloutChange.newBuilder()
+            .setFunction(function)
+            .setVersion(version)
+            .setPercent(percent)
+            .setRequireWorker(true)
+            .build());
+  }
+
+  /** Moves no further fact of the function's rollout. */
+  public CompletableFuture<WriteResponse> pauseRollout(String function) {
+    return changeRollout(function, RolloutAction.ROLLOUT_ACTION_PAUSE);
+  }
+
+  /** Continues a paused rollout, and accepts its failures so far. */
+  public CompletableFuture<WriteResponse> resumeRollout(String function) {
+    return changeRollout(function, RolloutAction.ROLLOUT_ACTION_RESUME);
+  }
+
+  /**
+   * Returns the moved facts to the previous version. A wait for the revision covers their repairs.
+   */
+  public CompletableFuture<WriteResponse> abortRollout(String function) {
+    return changeRollout(function, RolloutAction.ROLLOUT_ACTION_ABORT);
+  }
+
+  private CompletableFuture<WriteResponse> changeRollout(String function, RolloutAction action) {
+    return changeRollout(
+        RolloutChange.newBuilder().setFunction(function).setAction(action).build());
+  }
+
+  /** Starts or changes a rollout with any options. */
+  public CompletableFuture<WriteResponse> changeRollout(RolloutChange change) {
+    return writeChange(Change.newBuilder().setChangeRollout(change));
+  }
+
+  /** Reads the function's last rollout. Its state is NONE if there is none. */
+  public CompletableFuture<Rollout> getRollout(String function) {
+    return getRollout(GetRolloutRequest.newBuilder().setFunction(function).build());
+  }
+
+  /** Reads a function's last rollout with any options. */
+  public CompletableFuture<Rollout> getRollout(GetRolloutRequest request) {
+    return submitRead(FactdGrpc.getGetRolloutMethod(), List.of(request.getFunction()), request);
+  }
+
+  /**
+   * Completes when the function's rollout is not RUNNING, or else with its state at {@code
+   * timeout}.
+   */
+  public CompletableFuture<Rollout> waitForRollout(String function, Duration timeout) {
+    return new Poller<>(
+            () -> getRollout(function),
+            rollout -> rollout.getState() != RolloutState.ROLLOUT_STATE_RUNNING,
+            ROLLOUT_POLL_INTERVAL,
+            timeout)
+        .start();
+  }
+
+  /** Lists the functions that have a worker or a stale fact, or whose version was ever set. */
+  public CompletableFuture<List<FunctionInfo>> listFunctions() {
+    return submitRead(
+            FactdGrpc.getListFunctionsMethod(),
+            List.of(),
+            ListFunctionsRequest.getDefaultInstance())
+        .thenApply(ListFunctionsResponse::getFunctionsList);
+  }
+
+  /** Lists the connected workers. */
+  public CompletableFuture<List<WorkerInfo>> listWorkers() {
+    return submitRead(
+            FactdGrpc.getListWorkersMethod(), List.of(), ListWorkersRequest.getDefaultInstance())
+        .thenApply(ListWorkersResponse::getWorkersList);
   }
 
   /** Limits how long churn coalescing holds writes to keys with a prefix. */
@@ -305,9 +402,11 @@ public final class AsyncFactdClient {
    */
   public CompletableFuture<RepairProgress> waitForRepairs(
       WaitForRepairsRequest request, Duration timeout) {
-    return new RepairPoller(
-            poll -> submitRead(FactdGrpc.getWaitForRepairsMethod(), List.of(), poll),
-            request,
+    WaitForRepairsRequest poll = request.toBuilder().setWaitMs(REPAIR_POLL_WAIT_MILLIS).build();
+    return new Poller<>(
+            () -> submitRead(FactdGrpc.getWaitForRepairsMethod(), List.of(), poll),
+            RepairProgress::getIsDone,
+            Duration.ZERO,
             timeout)
         .start();
   }

@@ -10,7 +10,9 @@ import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FactGroup;
 import dev.factd.protocol.FactGroups;
+import dev.factd.protocol.FunctionInfo;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.GetRolloutRequest;
 import dev.factd.protocol.InitClusterResponse;
 import dev.factd.protocol.InputKey;
 import dev.factd.protocol.ListFactsRequest;
@@ -21,6 +23,8 @@ import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.Rollout;
+import dev.factd.protocol.RolloutChange;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
@@ -29,6 +33,7 @@ import dev.factd.protocol.ScannedFact;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.Topology;
 import dev.factd.protocol.WaitForRepairsRequest;
+import dev.factd.protocol.WorkerInfo;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.time.Duration;
@@ -91,6 +96,13 @@ public final class FactdClient implements AutoCloseable {
     return cluster.await(() -> asyncClient.put(key, value));
   }
 
+  /**
+   * Stores a record that expires; see {@link AsyncFactdClient#put(String, ByteString, Duration)}.
+   */
+  public WriteResponse put(String key, ByteString value, Duration ttl) {
+    return cluster.await(() -> asyncClient.put(key, value, ttl));
+  }
+
   /** Stores evidence records atomically. */
   public WriteResponse putAll(Map<String, ByteString> values) {
     return cluster.await(() -> asyncClient.putAll(values));
@@ -133,6 +145,58 @@ public final class FactdClient implements AutoCloseable {
   /** Like {@link #setFunctionVersion}, but refused unless a connected worker has that version. */
   public WriteResponse deployFunctionVersion(String function, int version) {
     return cluster.await(() -> asyncClient.deployFunctionVersion(function, version));
+  }
+
+  /** Starts or widens a gradual rollout; see {@link AsyncFactdClient#startRollout}. */
+  public WriteResponse startRollout(String function, int version, double percent) {
+    return cluster.await(() -> asyncClient.startRollout(function, version, percent));
+  }
+
+  /** Moves no further fact of the function's rollout. */
+  public WriteResponse pauseRollout(String function) {
+    return cluster.await(() -> asyncClient.pauseRollout(function));
+  }
+
+  /** Continues a paused rollout, and accepts its failures so far. */
+  public WriteResponse resumeRollout(String function) {
+    return cluster.await(() -> asyncClient.resumeRollout(function));
+  }
+
+  /**
+   * Returns the moved facts to the previous version. A wait for the revision covers their repairs.
+   */
+  public WriteResponse abortRollout(String function) {
+    return cluster.await(() -> asyncClient.abortRollout(function));
+  }
+
+  /** Starts or changes a rollout with any options. */
+  public WriteResponse changeRollout(RolloutChange change) {
+    return cluster.await(() -> asyncClient.changeRollout(change));
+  }
+
+  /** Reads the function's last rollout. Its state is NONE if there is none. */
+  public Rollout getRollout(String function) {
+    return cluster.await(() -> asyncClient.getRollout(function));
+  }
+
+  /** Reads a function's last rollout with any options. */
+  public Rollout getRollout(GetRolloutRequest request) {
+    return cluster.await(() -> asyncClient.getRollout(request));
+  }
+
+  /** Returns the function's rollout when it is not RUNNING, or else at {@code timeout}. */
+  public Rollout waitForRollout(String function, Duration timeout) {
+    return cluster.await(() -> asyncClient.waitForRollout(function, timeout));
+  }
+
+  /** Lists the functions that have a worker or a stale fact, or whose version was ever set. */
+  public List<FunctionInfo> listFunctions() {
+    return cluster.await(asyncClient::listFunctions);
+  }
+
+  /** Lists the connected workers. */
+  public List<WorkerInfo> listWorkers() {
+    return cluster.await(asyncClient::listWorkers);
   }
 
   /** Limits how long churn coalescing holds writes to keys with a prefix. */

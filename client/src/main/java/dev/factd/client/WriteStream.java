@@ -226,6 +226,14 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
           createRejection(
               "the write would exceed the limit of %s hold policies"
                   .formatted(Limits.MAX_HOLD_POLICY_COUNT));
+      case WRITE_OUTCOME_OTHER_ROLLOUT_UNFINISHED ->
+          createRejection(
+              "function '%s' has an unfinished rollout of another version; complete or abort it first"
+                  .formatted(write.keys.get(response.getFailedIndex())));
+      case WRITE_OUTCOME_NO_UNFINISHED_ROLLOUT ->
+          createRejection(
+              "function '%s' has no unfinished rollout that the action applies to"
+                  .formatted(write.keys.get(response.getFailedIndex())));
       default -> createRejection("unrecognized outcome " + response.getOutcomeValue());
     };
   }

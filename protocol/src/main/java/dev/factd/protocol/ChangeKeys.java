@@ -13,6 +13,7 @@ public final class ChangeKeys {
       case INVALIDATE_FACT -> change.getInvalidateFact();
       case DELETE_FACT -> change.getDeleteFact();
       case SET_FUNCTION_VERSION -> change.getSetFunctionVersion().getFunction();
+      case CHANGE_ROLLOUT -> change.getChangeRollout().getFunction();
       case SET_HOLD_POLICY -> change.getSetHoldPolicy().getPrefix();
       case CHANGE_NOT_SET -> "";
     };
@@ -23,7 +24,7 @@ public final class ChangeKeys {
     return switch (change.getChangeCase()) {
       case PUT, DELETE_EVIDENCE, SET_HOLD_POLICY -> KeyKind.KEY_KIND_EVIDENCE;
       case REDEFINE_FACT, INVALIDATE_FACT, DELETE_FACT -> KeyKind.KEY_KIND_FACT;
-      case SET_FUNCTION_VERSION, CHANGE_NOT_SET -> KeyKind.KEY_KIND_FUNCTION;
+      case SET_FUNCTION_VERSION, CHANGE_ROLLOUT, CHANGE_NOT_SET -> KeyKind.KEY_KIND_FUNCTION;
     };
   }
 }

@@ -2,13 +2,17 @@ package dev.factd.simulation;
 
 import static dev.factd.simulation.runtime.Invariant.CLUSTER_CONVERGES;
 
+import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.FunctionInfo;
 import dev.factd.protocol.GetRequest;
-import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.Rollout;
+import dev.factd.protocol.RolloutState;
 import dev.factd.simulation.client.ClientTransport;
 import dev.factd.simulation.client.Workload;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Makes some seeds use the changes that a cluster makes by itself. They must end before the final
@@ -18,36 +22,59 @@ final class ClusterChanges {
   private final ClientTransport transport;
   private final Workload workload;
   private final boolean hasExpiries;
+  private final boolean hasRollouts;
 
   ClusterChanges(long seed, ClientTransport transport, Workload workload) {
     this.transport = transport;
     this.workload = workload;
     hasExpiries = seed % 6 == 1;
+    hasRollouts = seed % 11 % 4 == 2;
   }
 
   void start() {
     if (hasExpiries) {
       workload.startExpiringFeed();
     }
+    if (hasRollouts) {
+      workload.startRollouts();
+    }
   }
 
   /** Call after the load has stopped. */
   void waitUntilDone(Convergence convergence, List<String> evidenceKeys) {
-    if (!hasExpiries) {
-      return;
+    if (hasExpiries) {
+      GetRequest request = GetRequest.newBuilder().addAllKeys(evidenceKeys).build();
+      convergence.waitUntilEmpty(
+          CLUSTER_CONVERGES,
+          "records do not expire",
+          () ->
+              call(convergence, api -> api.getEvidence(request)).getRecordsList().stream()
+                  .filter(EvidenceRecord::hasTtlRemainingMs)
+                  .toList());
     }
-    GetRequest request = GetRequest.newBuilder().addAllKeys(evidenceKeys).build();
+    if (hasRollouts) {
+      convergence.waitUntilEmpty(
+          CLUSTER_CONVERGES, "rollouts do not end", () -> findRunningRollouts(convergence));
+    }
+  }
+
+  private List<Rollout> findRunningRollouts(Convergence convergence) {
+    workload.removeAbandonedSubscription(
+        convergence.fetchStatuses().stream()
+            .flatMap(status -> status.getShardsList().stream())
+            .toList());
+    return call(convergence, NodeApi::listFunctions).getFunctionsList().stream()
+        .map(FunctionInfo::getRollout)
+        .filter(rollout -> rollout.getState() == RolloutState.ROLLOUT_STATE_RUNNING)
+        .toList();
+  }
+
+  /** Runs after all earlier calls have ended. */
+  private <R> R call(Convergence convergence, Function<NodeApi, CompletableFuture<R>> call) {
     convergence.waitForCalls();
-    convergence.waitUntilEmpty(
-        CLUSTER_CONVERGES,
-        "records do not expire",
-        () -> {
-          CompletableFuture<GetResponse> response = new CompletableFuture<>();
-          transport.retryCall(api -> api.getEvidence(request), response::complete);
-          convergence.waitForCalls();
-          return response.join().getRecordsList().stream()
-              .filter(EvidenceRecord::hasTtlRemainingMs)
-              .toList();
-        });
+    CompletableFuture<R> response = new CompletableFuture<>();
+    transport.retryCall(call, response::complete);
+    convergence.waitForCalls();
+    return response.join();
   }
 }

@@ -11,7 +11,10 @@ import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** Injects one fault at a time, of the kinds under which repairs must go on. */
@@ -129,7 +132,11 @@ final class TolerableFaults {
     if (workload.getWorkers().size() == 1) {
       workload.startWorker("added worker");
     }
-    for (Worker worker : workload.getWorkers().subList(1, workload.getWorkers().size())) {
+    Set<Map<String, Integer>> intactVersions = new HashSet<>();
+    for (Worker worker : workload.getWorkers()) {
+      if (intactVersions.add(worker.getFunctionVersions())) {
+        continue;
+      }
       worker.setBroken(true);
       healActions.add(() -> worker.setBroken(false));
     }

@@ -11,14 +11,18 @@ import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.GetRolloutRequest;
 import dev.factd.protocol.InitClusterRequest;
 import dev.factd.protocol.InitClusterResponse;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
+import dev.factd.protocol.ListFunctionsResponse;
+import dev.factd.protocol.ListWorkersResponse;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.Rollout;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
@@ -85,6 +89,12 @@ public interface NodeApi {
 
   CompletableFuture<RepairProgress> waitForRepairs(
       WaitForRepairsRequest request, Cancellation cancellation);
+
+  CompletableFuture<Rollout> getRollout(GetRolloutRequest request);
+
+  CompletableFuture<ListFunctionsResponse> listFunctions();
+
+  CompletableFuture<ListWorkersResponse> listWorkers();
 
   Session<WorkRequest> openWorkSession(Session.Sink<WorkResponse> sink);
 

@@ -12,6 +12,8 @@ import dev.factd.protocol.InputKey;
 import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Put;
+import dev.factd.protocol.RolloutAction;
+import dev.factd.protocol.RolloutChange;
 import dev.factd.protocol.WriteRequest;
 import java.util.List;
 
@@ -102,6 +104,7 @@ public final class Requests {
             require(
                 change.getSetFunctionVersion().getVersion() > 0,
                 "a function version must be between 1 and " + Integer.MAX_VALUE);
+        case CHANGE_ROLLOUT -> checkRolloutChange(change.getChangeRollout(), request);
         case CHANGE_NOT_SET -> require(false, "a change has no operation");
         case DELETE_EVIDENCE, INVALIDATE_FACT, DELETE_FACT, SET_HOLD_POLICY -> {}
       }
@@ -111,6 +114,18 @@ public final class Requests {
         checkKey("key", ChangeKeys.getKey(change));
       }
     }
+  }
+
+  private static void checkRolloutChange(RolloutChange change, WriteRequest request) {
+    require(request.getChangesCount() == 1, "change_rollout must be the only change of its write");
+    require(change.getAction() != RolloutAction.UNRECOGNIZED, "a rollout has an unknown action");
+    require(
+        change.getVersion() >= (change.getAction() == RolloutAction.ROLLOUT_ACTION_START ? 1 : 0),
+        "a function version must be between 1 and " + Integer.MAX_VALUE);
+    require(
+        !change.hasPercent() || (change.getPercent() > 0 && change.getPercent() <= 100),
+        "percent must be above 0 and at most 100, got " + change.getPercent());
+    checkLimit("max_failed_count", change.getMaxFailedCount(), Long.MAX_VALUE);
   }
 
   private static void checkPreviousSequences(WriteRequest request) {

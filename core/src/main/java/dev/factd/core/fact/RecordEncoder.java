@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.consensus.raft.Entry;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
+import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.InputKey;
@@ -136,9 +137,9 @@ public final class RecordEncoder {
       long hash = closure.getHash(index);
       isImplied[index] = KeyHash.getKind(hash) == KeyHash.FUNCTION;
       if (isImplied[index]) {
-        functionHashes.writeLong(hash & ~RecordView.BUCKET_MASK);
+        functionHashes.writeLong(hash & ~FunctionBuckets.BUCKET_MASK);
         impliedFields
-            .writeVarint((hash & RecordView.BUCKET_MASK) >>> RecordView.BUCKET_SHIFT)
+            .writeVarint((hash & FunctionBuckets.BUCKET_MASK) >>> FunctionBuckets.BUCKET_SHIFT)
             .writeVarint(Closure.decodeVersion(closure.getEncodedVersion(index)));
       }
     }

@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
+import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.ProtoFields;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *       value, listed closure, token;
  *   <li>if timed, the commit's wall-clock time and function version;
  *   <li>the closure's function hashes as one {@link Dictionary} name, then their revisions. If
- *       timed, the {@link #BUCKET_MASK} bits of each hash precede its revision instead;
+ *       timed, the {@link FunctionBuckets#BUCKET_MASK} bits of each hash precede its revision
+ *       instead;
  *   <li>the key revision of the fact;
  *   <li>the inputs: key, version and kind, and for a fact its key revision;
  *   <li>if annotated, the {@link FactAnnotations}, then their length in 8 bytes;
@@ -47,11 +49,6 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
 
   /** Every commit since format 4 has it. */
   static final int TIMED_FLAG = 16;
-
-  static final int BUCKET_SHIFT = 2;
-
-  /** The bits in which the closure entries for the hash buckets of one function differ. */
-  static final long BUCKET_MASK = 0x7FFL << BUCKET_SHIFT;
 
   private static final int KEY_OFFSET = 1;
 
@@ -321,7 +318,8 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
     ByteReader reader = new ByteReader(bytes, getFunctionsOffset());
     byte[] functionHashes = dictionary.readName(reader);
     for (int offset = 0; offset < functionHashes.length; offset += Long.BYTES) {
-      long bucketBits = hasFlag(TIMED_FLAG) ? reader.readVarint() << BUCKET_SHIFT : 0;
+      long bucketBits =
+          hasFlag(TIMED_FLAG) ? reader.readVarint() << FunctionBuckets.BUCKET_SHIFT : 0;
       long functionHash = ByteReader.readLongAt(functionHashes, offset) | bucketBits;
       if (predicate.testEntry(functionHash, reader.readVarint())) {
         return functionHash;

@@ -2,6 +2,8 @@ package dev.factd.core.index;
 
 import static dev.factd.core.index.ClosureIndex.OWNER_MASK;
 
+import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.PostingTable;
 import dev.factd.core.table.RecordTable;
@@ -20,6 +22,7 @@ public final class DependentSearch {
   /** The cache misses of a batch overlap. */
   public static final int BATCH_SIZE = 64;
 
+  private final EvidenceTable evidence;
   private final RecordTable facts;
   private final ClosureIndex stored;
   private final @Nullable ClosureIndex unlogged;
@@ -30,7 +33,12 @@ public final class DependentSearch {
   private LongSet visitedPrefixes = LongSet.of();
   private LongSet unloggedOwners = LongSet.of();
 
-  DependentSearch(RecordTable facts, ClosureIndex stored, @Nullable ClosureIndex unlogged) {
+  DependentSearch(
+      EvidenceTable evidence,
+      RecordTable facts,
+      ClosureIndex stored,
+      @Nullable ClosureIndex unlogged) {
+    this.evidence = evidence;
     this.facts = facts;
     this.stored = stored;
     this.unlogged = unlogged;
@@ -54,11 +62,34 @@ public final class DependentSearch {
 
   /** Adds the dependents of a key or a segment. A fact depends on its own key. */
   public void addKey(long hash) {
+    if (KeyHash.getKind(hash) == KeyHash.FUNCTION
+        && evidence.getEntryBucket(hash) != FunctionBuckets.ALL_BUCKETS) {
+      addBucket(evidence.getEntryBucket(hash));
+      return;
+    }
     if (KeyHash.getKind(hash) == KeyHash.FACT) {
       addFact(hash);
     }
     long prefix = ClosureIndex.getPrefix(hash);
     addRange(prefix, prefix | OWNER_MASK);
+  }
+
+  /**
+   * Adds the facts of a bucket, whatever their functions, and their dependents. Both are adjacent
+   * in their tables, so a bucket needs no postings of its own.
+   */
+  private void addBucket(int bucket) {
+    long firstTag = FunctionBuckets.getFirstTag(bucket);
+    long lastTag = FunctionBuckets.getFirstTag(bucket + 1) - 1;
+    LongArrayList page = new LongArrayList();
+    long cursor = firstTag;
+    do {
+      cursor = facts.collectPage(cursor, BATCH_SIZE, page);
+    } while (cursor != 0 && cursor <= lastTag);
+    page.longStream().filter(hash -> hash >>> 32 <= lastTag).forEach(this::addFact);
+    addRange(
+        ClosureIndex.getPrefix(firstTag << 32 | KeyHash.FACT),
+        ClosureIndex.getPrefix(lastTag << 32 | KeyHash.FACT) | OWNER_MASK);
   }
 
   /** Adds one fact, without its dependents. */

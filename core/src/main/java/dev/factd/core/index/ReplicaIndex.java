@@ -111,7 +111,7 @@ public final class ReplicaIndex implements FactStore.Listener {
 
   /** The search also covers the runs in {@code unlogged}, which no record has yet. */
   public DependentSearch createSearch(@Nullable ClosureIndex unlogged) {
-    return new DependentSearch(store.getTable(), closures, unlogged);
+    return new DependentSearch(evidence, store.getTable(), closures, unlogged);
   }
 
   /**

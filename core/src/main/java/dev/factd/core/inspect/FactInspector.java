@@ -182,20 +182,35 @@ public final class FactInspector {
       long currentVersion = row == null ? sweptVersion : row.version();
       boolean wasDropped =
           kind == KeyHash.EVIDENCE && row == null && publicVersion > 0 && record.hasStaleMark();
-      if (currentVersion > usedVersion || wasDropped) {
-        boolean isFunction = kind == KeyHash.FUNCTION;
+      StaleCause.Builder cause = StaleCause.newBuilder().setKindValue(kind).setKey(name);
+      if (kind == KeyHash.FUNCTION) {
+        if (row != null) {
+          addFunctionCause(cause, row, entryHash, usedVersion, response);
+        }
+      } else if (currentVersion > usedVersion || wasDropped) {
         response.addStaleCauses(
-            StaleCause.newBuilder()
-                .setKindValue(kind)
-                .setKey(name)
-                .setUsedVersion(
-                    isFunction ? FunctionHistory.getVersionAt(row, usedVersion) : publicVersion)
-                .setCurrentVersion(
-                    isFunction ? EvidenceTable.getFunctionVersion(row) : currentVersion));
+            cause.setUsedVersion(publicVersion).setCurrentVersion(currentVersion));
       }
     }
     evidenceKeys.sort(Comparator.comparing(VersionedKey::getKey));
     response.addAllTransitiveEvidence(evidenceKeys);
+  }
+
+  /** Several buckets of a function may have had the same change. */
+  private void addFunctionCause(
+      StaleCause.Builder cause,
+      RootRecord row,
+      long entryHash,
+      long usedRevision,
+      ExplainResponse.Builder response) {
+    long revision =
+        evidence.getDeployment(entryHash).getRevision(evidence.getEntryBucket(entryHash));
+    cause
+        .setUsedVersion(FunctionHistory.getVersionAt(row, usedRevision))
+        .setCurrentVersion(FunctionHistory.getVersionAt(row, revision));
+    if (revision > usedRevision && !response.getStaleCausesList().contains(cause.build())) {
+      response.addStaleCauses(cause);
+    }
   }
 
   /** The page ends at {@code endCursor} or earlier, unless that is 0. */

@@ -6,6 +6,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
+import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ProgressQuery;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -29,7 +30,9 @@ final class WrittenKeys {
     this.evidence = evidence;
     revision = query.getRevision();
     areUnknown = query.getAreKeysUnknown();
-    hashes = new LongOpenHashSet(query.getKeyHashesList());
+    hashes =
+        LongOpenHashSet.toSet(
+            query.getKeyHashesList().stream().mapToLong(FunctionBuckets::removeBucket));
     matcher = new DependencyMatcher(segments, repairs, this::isWritten, this::isSupersededEntry);
     earlierEpochMatcher =
         new DependencyMatcher(
@@ -73,7 +76,7 @@ final class WrittenKeys {
   /** Without the write's keys, every key that has been written since counts. */
   private boolean isWritten(long hash) {
     if (!areUnknown) {
-      return hashes.contains(hash);
+      return hashes.contains(FunctionBuckets.removeBucket(hash));
     }
     try {
       RootRecord row = evidence.getRecord(hash);
@@ -85,7 +88,7 @@ final class WrittenKeys {
 
   /** Whether the entry precedes the version that its key had after the write. */
   private boolean isSupersededEntry(long hash, long encodedVersion) {
-    if (!areUnknown && !hashes.contains(hash)) {
+    if (!areUnknown && !hashes.contains(FunctionBuckets.removeBucket(hash))) {
       return false;
     }
     long usedVersion = Closure.decodeVersion(encodedVersion);

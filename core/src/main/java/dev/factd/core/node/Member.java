@@ -17,6 +17,7 @@ import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.WorkerSession;
+import dev.factd.core.rollout.RolloutDriver;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
@@ -64,6 +65,7 @@ final class Member implements ShardHost, RootListener {
   final HealthMonitor health;
   final LayoutExchange layoutExchange;
   final ReplicaManager replicas;
+  private final RolloutDriver rollouts;
   private final NodeConfig config;
   private final Environment environment;
   private final FailureDetector failureDetector;
@@ -108,6 +110,7 @@ final class Member implements ShardHost, RootListener {
             this::getVotingTerm,
             memory.admission.getBudgets(),
             this);
+    this.rollouts = new RolloutDriver(root, loop, new ClusterCalls(this)::callAllShards);
     this.heartbeats = new Heartbeats(this, router, failureDetector, random.nextLong());
     this.health = new HealthMonitor(this, environment, router);
     this.voterStatus =
@@ -191,6 +194,7 @@ final class Member implements ShardHost, RootListener {
       return;
     }
     root.tick();
+    rollouts.tick();
     environment.setFlushInterval(getBarrier().getPacing().getFlushIntervalNanos());
     directory.tick();
     calls.tick(getBarrier().isHealthy(), getBarrier().getPacing().getReadTimeoutNanos());

@@ -10,6 +10,7 @@ import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.MemorySize;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
@@ -76,8 +77,8 @@ final class MemoryLimits {
             growth.addRecord(change.getSerializedSize(), MemoryLevel.GROWTH);
           }
         }
-        case SET_FUNCTION_VERSION -> {
-          String function = change.getSetFunctionVersion().getFunction();
+        case SET_FUNCTION_VERSION, CHANGE_ROLLOUT -> {
+          String function = ChangeKeys.getKey(change);
           if (evidence.getRecord(KeyHash.of(KeyHash.FUNCTION, function)) == null) {
             growth.addRecord(change.getSerializedSize(), MemoryLevel.GROWTH);
           }

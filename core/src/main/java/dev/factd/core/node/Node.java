@@ -30,14 +30,20 @@ import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.GetRolloutRequest;
 import dev.factd.protocol.InitClusterRequest;
 import dev.factd.protocol.InitClusterResponse;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
+import dev.factd.protocol.ListFunctionsRequest;
+import dev.factd.protocol.ListFunctionsResponse;
+import dev.factd.protocol.ListWorkersRequest;
+import dev.factd.protocol.ListWorkersResponse;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.Rollout;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
@@ -74,7 +80,7 @@ public final class Node implements NodeApi {
   private final ClientWrites writes;
   private final SubscriptionCalls subscriptions;
   private final InspectionCalls inspections;
-  private final FunctionVersionGuard versionGuard;
+  private final FunctionCalls functions;
   private final StatusReader statusReader;
   private final Admission admission;
 
@@ -91,7 +97,7 @@ public final class Node implements NodeApi {
     this.writes = new ClientWrites(member, calls, definitionLimits, clientId);
     this.subscriptions = new SubscriptionCalls(member, calls, writes);
     this.inspections = new InspectionCalls(member, calls);
-    this.versionGuard = new FunctionVersionGuard(member, calls);
+    this.functions = new FunctionCalls(member, calls);
     this.statusReader = new StatusReader(member);
     this.defineQueue = new RequestQueue("defines", DEFINITION_WINDOW_COUNT, member.loop, null);
   }
@@ -166,8 +172,8 @@ public final class Node implements NodeApi {
           return memoryLimits.admitWrite(
               request,
               () ->
-                  versionGuard
-                      .checkWrite(request)
+                  functions
+                      .checkRequiredWorkers(request)
                       .thenCompose(_ -> writes.submitWrite(request, cancellation)));
         });
   }
@@ -273,6 +279,21 @@ public final class Node implements NodeApi {
   public CompletableFuture<RepairProgress> waitForRepairs(
       WaitForRepairsRequest request, Cancellation cancellation) {
     return admit(request, () -> inspections.waitForRepairs(request, cancellation));
+  }
+
+  @Override
+  public CompletableFuture<Rollout> getRollout(GetRolloutRequest request) {
+    return admit(request, () -> functions.getRollout(request));
+  }
+
+  @Override
+  public CompletableFuture<ListFunctionsResponse> listFunctions() {
+    return admit(ListFunctionsRequest.getDefaultInstance(), functions::listFunctions);
+  }
+
+  @Override
+  public CompletableFuture<ListWorkersResponse> listWorkers() {
+    return admit(ListWorkersRequest.getDefaultInstance(), functions::listWorkers);
   }
 
   @Override

@@ -127,6 +127,22 @@ final class Backlog {
     addRowCount(previous, -1);
   }
 
+  /** Gives the row another version of its function. A row that lacked a worker becomes READY. */
+  void setFunction(int row, FunctionState function) {
+    RowList previous = listsByHead.get(rows.getListHead(row));
+    RowList.Key key = previous.key;
+    int flags = rows.getFlags(row);
+    setFlags(row, flags & ~StatusRows.FAILED);
+    key.function().addStaleCount(-1);
+    RowList.State state =
+        key.state() == RowList.State.NO_WORKER ? RowList.State.READY : key.state();
+    appendRow(row, new RowList.Key(state, function, key.rank(), key.dueNanos()));
+    addRowCount(previous, -1);
+    function.addStaleCount(1);
+    setFlags(row, flags);
+    rows.clearCrashedAttempts(row);
+  }
+
   void setFlags(int row, int flags) {
     int failedDelta = (flags & StatusRows.FAILED) - (rows.getFlags(row) & StatusRows.FAILED);
     if (failedDelta != 0) {

@@ -3,6 +3,7 @@ package dev.factd.core.repair;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.root.ClosureHolds;
+import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
@@ -38,6 +39,7 @@ final class CauseTable {
   private final SequencedSet<Cause> activeCauses = new LinkedHashSet<>();
   private long longHoldEndNanos;
   private int usedCauseCount;
+  private int totalActiveCount;
   // The total size of all linkedCauses. Invariant: a cause that has a link is in activeCauses.
   private long linkCount;
 
@@ -49,7 +51,8 @@ final class CauseTable {
   }
 
   /** Returns the cause for a key hash, or for one of the pseudo-keys of {@link StaleFinder}. */
-  Cause getCause(long keyHash) {
+  Cause getCause(long changedHash) {
+    long keyHash = FunctionBuckets.getCauseKey(changedHash);
     long version = isKey(keyHash) ? term.evidence().getVersion(keyHash) : 0;
     Cause cause = causes.get(keyHash);
     if (cause == null) {
@@ -66,7 +69,7 @@ final class CauseTable {
   Cause selectCause(long keyHash) {
     if (usedCauseCount >= Math.max(MIN_CAUSE_LIMIT, taskShare.getAsLong() / TASKS_PER_CAUSE)) {
       Cause cause = causes.get(keyHash);
-      if (isKey(keyHash) && (cause == null || cause.taskCount == 0)) {
+      if (isKey(FunctionBuckets.getCauseKey(keyHash)) && (cause == null || cause.taskCount == 0)) {
         return getCause(StaleFinder.BULK_KEY);
       }
     }
@@ -77,7 +80,7 @@ final class CauseTable {
    * Notes that a repair of {@code cause} depends on a changed key, so that its next write is held.
    */
   void recordChange(long keyHash, Cause cause) {
-    if (isKey(keyHash)) {
+    if (isKey(FunctionBuckets.getCauseKey(keyHash))) {
       linkCauses(getCause(keyHash), cause);
     }
   }
@@ -101,6 +104,17 @@ final class CauseTable {
       activeCauses.addFirst(cause);
     }
     cause.activeCount += delta;
+    totalActiveCount += delta;
+  }
+
+  /** Returns the number of repairs of one cause that are making progress. */
+  int getActiveCount(long keyHash) {
+    Cause cause = causes.get(keyHash);
+    return cause == null ? 0 : cause.activeCount;
+  }
+
+  int getTotalActiveCount() {
+    return totalActiveCount;
   }
 
   /**

@@ -35,9 +35,6 @@ final class LeaseHistory {
    */
   int crashedAttemptCount;
 
-  /** The revision of the function version that {@link #crashedAttemptCount} applies to. */
-  long crashedFunctionRevision;
-
   /** The updates of inputs that reported a failure or an undefined fact for too old a revision. */
   int unconfirmedCauseCount;
 

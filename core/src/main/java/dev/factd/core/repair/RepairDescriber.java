@@ -10,7 +10,8 @@ import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.input.InputSubscriber;
 import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.worker.FunctionState;
-import dev.factd.core.repair.worker.WorkerPool;
+import dev.factd.core.repair.worker.FunctionTable;
+import dev.factd.core.root.Deployment;
 import dev.factd.core.table.RowTable;
 import dev.factd.core.wire.RunOutcome;
 import dev.factd.protocol.FunctionStatus;
@@ -194,7 +195,7 @@ public final class RepairDescriber {
     return function.getName() + " version " + function.getVersion();
   }
 
-  void addFunctions(LeaderStatus.Builder status, WorkerPool workers, long now) {
+  void addFunctions(LeaderStatus.Builder status, FunctionTable functions, long now) {
     // The age is an estimate from the first tasks, and the first row of each list.
     Map<FunctionState, Long> oldestNanos = new HashMap<>();
     long boundNanos = now;
@@ -208,13 +209,38 @@ public final class RepairDescriber {
           rows.getStaleNanos(backlog.getFirstRow(list)),
           RepairDescriber::selectEarlier);
     }
-    for (FunctionState function : workers.getFunctions()) {
-      FunctionStatus.Builder description = function.describeStatus();
-      if (description.getStaleCount() > 0) {
-        long ageNanos = now - oldestNanos.getOrDefault(function, boundNanos);
-        description.setOldestStaleMs(TimeUnit.NANOSECONDS.toMillis(ageNanos));
+    for (List<FunctionState> versions : functions.getAll()) {
+      FunctionStatus.Builder description = describeVersions(versions);
+      for (FunctionState function : versions) {
+        if (function.getStaleCount() > 0) {
+          long ageMillis =
+              TimeUnit.NANOSECONDS.toMillis(now - oldestNanos.getOrDefault(function, boundNanos));
+          description.setOldestStaleMs(Math.max(ageMillis, description.getOldestStaleMs()));
+        }
       }
       status.addFunctions(description);
     }
+  }
+
+  /** Names the version of a rollout only if its stale facts lack a worker. */
+  FunctionStatus.Builder describeVersions(List<FunctionState> versions) {
+    Deployment deployment = versions.getFirst().getDeployment(term.evidence());
+    FunctionStatus.Builder status =
+        FunctionStatus.newBuilder()
+            .setFunction(versions.getFirst().getName())
+            .setVersion(deployment.getBaseVersion());
+    for (FunctionState function : versions) {
+      status
+          .setStaleCount(status.getStaleCount() + function.getStaleCount())
+          .setFailedCount(status.getFailedCount() + function.getFailedCount());
+      if (function.getVersion() == deployment.getNextVersion()
+          && function.getStaleCount() > 0
+          && function.getWorkerCount() == 0) {
+        status.setVersion(function.getVersion()).setWorkerCount(0);
+      } else if (function.getVersion() == status.getVersion()) {
+        status.setWorkerCount(function.getWorkerCount());
+      }
+    }
+    return status;
   }
 }

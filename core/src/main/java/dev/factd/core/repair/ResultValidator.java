@@ -5,6 +5,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
+import dev.factd.core.repair.worker.MoveCounter;
 import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.protocol.LeaderStatus;
@@ -228,6 +229,10 @@ final class ResultValidator {
       task.getOrCreateHistory().supersededRunNanos = term.loop().getNanoTime() - lease.grantedNanos;
       leases.release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
       return Outcome.OUTCOME_EVIDENCE_SUPERSEDED;
+    }
+    MoveCounter moves = task.function.findMoveCounter(term.evidence());
+    if (moves != null) {
+      moves.recordCommit(stored, result.getValue(), task.function.getHash(), term.evidence());
     }
     leases.end(lease, null);
     tasks.remove(task);

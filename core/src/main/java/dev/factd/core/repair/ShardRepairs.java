@@ -14,7 +14,10 @@ import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
+import dev.factd.core.wire.RolloutProgress;
+import dev.factd.core.wire.RolloutQuery;
 import dev.factd.core.wire.ShardMessage;
+import dev.factd.protocol.FunctionStatus;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ReadRequest;
@@ -95,7 +98,9 @@ public final class ShardRepairs {
         new InputWaits(
             term, tasks, subscriber, new InputMerger(term, resolver, tracker), outcomes, window);
     parkedFacts = new ParkedFacts(term, backlog, loader, tasks, waits);
-    staleFacts = new StaleFacts(term, causes, workers, tasks, backlog, loader, window, parkedFacts);
+    staleFacts =
+        new StaleFacts(
+            term, causes, workers.getFunctions(), tasks, backlog, loader, window, parkedFacts);
     definitions = new Definitions(term, host, tasks, staleFacts, leases);
     StallDetector stalls = new StallDetector(host, leases);
     starvedTasks =
@@ -187,9 +192,13 @@ public final class ShardRepairs {
       definitions.applyDefinitionChange(factHash);
     }
 
+    /** The index has no fact that has never run, so no search finds those that lack a worker. */
     @Override
     public void onFunctionChange() {
-      List.copyOf(workers.getFunctions()).forEach(workers::refreshFunction);
+      for (FunctionState function : workers.getFunctions().listReplacedVersions()) {
+        tasks.onWorkerAvailable(function);
+        backlog.onWorkerAvailable(function);
+      }
     }
 
     @Override
@@ -267,7 +276,7 @@ public final class ShardRepairs {
       host.sendRepairReport(report.build());
     }
     staleCount = staleFacts.getCount();
-    functionCount = workers.getFunctions().size();
+    functionCount = workers.getFunctions().getAll().size();
     memoryBytes = backlog.getMemoryBytes() + index.getMemoryBytes();
   }
 
@@ -409,7 +418,7 @@ public final class ShardRepairs {
   }
 
   public boolean hasRoomForFunctions(List<String> names) {
-    return workers.hasRoomForFunctions(names);
+    return workers.getFunctions().hasRoomForFunctions(names);
   }
 
   /** Returns the number of stale facts at the last tick. Any thread may call it. */
@@ -439,6 +448,18 @@ public final class ShardRepairs {
     return describer;
   }
 
+  public RolloutProgress describeRollout(RolloutQuery query) {
+    return new RolloutReporter(term, workers.getFunctions(), finder, causes, leases, starvedTasks)
+        .describeRollout(query);
+  }
+
+  public List<FunctionStatus> listFunctionsWithStaleFacts() {
+    return workers.getFunctions().getAll().stream()
+        .map(versions -> describer.describeVersions(versions).build())
+        .filter(function -> function.getStaleCount() > 0)
+        .toList();
+  }
+
   public void fillStatus(LeaderStatus.Builder status) {
     status
         .setStaleCount(
@@ -455,6 +476,6 @@ public final class ShardRepairs {
     commits.fillStatus(status);
     starvedTasks.fillStatus(status);
     results.fillStatus(status);
-    describer.addFunctions(status, workers, term.loop().getNanoTime());
+    describer.addFunctions(status, workers.getFunctions(), term.loop().getNanoTime());
   }
 }

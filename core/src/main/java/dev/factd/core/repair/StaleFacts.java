@@ -11,7 +11,7 @@ import dev.factd.core.repair.RowList.State;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.policy.RepairPolicy;
 import dev.factd.core.repair.worker.FunctionState;
-import dev.factd.core.repair.worker.WorkerPool;
+import dev.factd.core.repair.worker.FunctionTable;
 import dev.factd.core.wire.RunOutcome;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
@@ -28,7 +28,7 @@ final class StaleFacts {
   private final LeaderTerm term;
   private final SegmentStore segments;
   private final CauseTable causes;
-  private final WorkerPool workers;
+  private final FunctionTable functions;
   private final TaskTable tasks;
   private final Backlog backlog;
   private final StatusRows rows;
@@ -39,7 +39,7 @@ final class StaleFacts {
   StaleFacts(
       LeaderTerm term,
       CauseTable causes,
-      WorkerPool workers,
+      FunctionTable functions,
       TaskTable tasks,
       Backlog backlog,
       TaskLoader loader,
@@ -48,7 +48,7 @@ final class StaleFacts {
     this.term = term;
     this.segments = term.store().getSegments();
     this.causes = causes;
-    this.workers = workers;
+    this.functions = functions;
     this.tasks = tasks;
     this.backlog = backlog;
     this.rows = backlog.getRows();
@@ -113,10 +113,6 @@ final class StaleFacts {
     } else if (rows.hasFlag(row, StatusRows.HAS_ATTEMPT)) {
       RunOutcome outcome = RunOutcomes.getOutcome(record);
       if (!RunOutcomes.hasCurrentRun(outcome, segments)) {
-        long functionHash = backlog.getKey(row).function().getHash();
-        if (RunOutcomes.getRunClosure(outcome).hasChangedEntry(functionHash, term.evidence())) {
-          rows.clearCrashedAttempts(row);
-        }
         queueRow(row, record, suspectHash, StatusRows.HAS_ATTEMPT | StatusRows.FAILED);
       }
     }
@@ -124,6 +120,9 @@ final class StaleFacts {
 
   /** Like {@link #checkFact}, after a change of a key that the fact may depend on. */
   void checkDependent(FactRecord record, long suspectHash) {
+    if (!CauseTable.isKey(suspectHash)) {
+      updateFunction(record.getHash());
+    }
     checkFact(record, suspectHash);
     int row = backlog.getParkedCount() == 0 ? NO_ROW : parkedFacts.findParkedRow(record.getHash());
     if (row == NO_ROW) {
@@ -133,6 +132,23 @@ final class StaleFacts {
     if (rows.hasFlag(row, StatusRows.INPUT_BLOCKED)
         && !segments.isCurrent(RunOutcomes.getReads(RunOutcomes.getOutcome(record)))) {
       queueRow(row, record, suspectHash, StatusRows.FAILED);
+    }
+  }
+
+  /** Gives the fact's task or row the version that its bucket now has. */
+  private void updateFunction(long factHash) {
+    Task task = tasks.get(factHash);
+    int row = task == null ? backlog.findRow(factHash) : NO_ROW;
+    if (task != null && task.state != Task.State.LEASED) {
+      FunctionState required = functions.selectFunction(task.function, factHash);
+      if (!required.equals(task.function)) {
+        tasks.setFunction(task, required);
+      }
+    } else if (row != NO_ROW) {
+      FunctionState required = functions.selectFunction(backlog.getKey(row).function(), factHash);
+      if (!required.equals(backlog.getKey(row).function())) {
+        backlog.setFunction(row, required);
+      }
     }
   }
 
@@ -169,7 +185,7 @@ final class StaleFacts {
 
   private void addFact(FactRecord record, long suspectHash) {
     Cause cause = findCause(record, suspectHash);
-    FunctionState function = workers.getFunction(record.getFunction());
+    FunctionState function = functions.selectFunction(record.getFunction(), record.getHash());
     long now = term.loop().getNanoTime();
     int flags = record.hasStaleMark() ? computeOutcomeFlags(RunOutcomes.getOutcome(record)) : 0;
     if (!record.hasValue() && suspectHash != StaleFinder.DEFINITION_KEY) {

@@ -133,6 +133,10 @@ final class StarvedTasks {
     }
   }
 
+  int getCount() {
+    return unprotectedTasks.size() + protections.size();
+  }
+
   /** Returns the number of changes in the present burst. */
   private static int countChange(LeaseHistory history, long now) {
     if (history.burstChangeCount == 0

@@ -40,7 +40,6 @@ final class Task implements Repair {
 
   final long hash;
   final Cause cause;
-  final FunctionState function;
   final long createdNanos;
   long staleRevision;
   private final int depth;
@@ -48,6 +47,9 @@ final class Task implements Repair {
 
   // TaskTable writes this group of fields.
   State state = State.QUEUED;
+
+  /** The version that the fact required when it was last checked. It stays while LEASED. */
+  FunctionState function;
 
   /** Counts the changes of state, each of which cancels the task's timers. */
   int generation;
@@ -188,14 +190,11 @@ final class Task implements Repair {
 
   /** See {@link LeaseHistory#crashedAttemptCount}. A new function version starts at 0. */
   int getCrashedAttemptCount() {
-    return history != null && history.crashedFunctionRevision == function.getRevision()
-        ? history.crashedAttemptCount
-        : 0;
+    return history == null ? 0 : history.crashedAttemptCount;
   }
 
   void setCrashedAttemptCount(int count) {
     getOrCreateHistory().crashedAttemptCount = count;
-    getOrCreateHistory().crashedFunctionRevision = function.getRevision();
   }
 
   /** A run has returned, so the function does not crash on every input. */

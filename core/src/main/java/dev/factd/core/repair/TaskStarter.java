@@ -16,6 +16,7 @@ import dev.factd.core.repair.worker.FunctionState;
 import dev.factd.core.repair.worker.Offer;
 import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.table.FunctionBuckets;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,8 +95,12 @@ final class TaskStarter {
     if (rowVersion != 0) {
       definitions.applyDefinitionChange(task.hash);
     }
-    if (evidence.getVersion(function.getHash()) != function.getRevision()) {
-      workers.refreshFunction(function);
+    long functionEntry = FunctionBuckets.getFactEntry(function.getHash(), task.hash);
+    // Read before the version, so that a change in between makes the result stale.
+    long functionRevision = evidence.getVersion(functionEntry);
+    FunctionState required = workers.getFunctions().selectFunction(function, task.hash);
+    if (task.isQueued() && !required.equals(function)) {
+      tasks.setFunction(task, required);
       return;
     }
     FactRecord record = task.isQueued() ? findStaleRecord(task) : null;
@@ -105,12 +110,7 @@ final class TaskStarter {
     }
     Computation computation =
         new Computation(
-            task.hash,
-            keyRevision,
-            function.getHash(),
-            function.getRevision(),
-            changeCount,
-            inputs);
+            task.hash, keyRevision, functionEntry, functionRevision, changeCount, inputs);
     if (task.hints == null && isUnchanged(task, record, inputs)) {
       queue.recordStart(LEADER_COST_NANOS);
       recommit(task, record, computation);
@@ -270,8 +270,11 @@ final class TaskStarter {
       }
     }
     Closure closure = closureBuilder.expandClosure(record);
+    long functionHash = task.function.getHash();
     return !closure.hasChangedEntry(task.hash, term.evidence())
-        && !closure.hasChangedEntry(task.function.getHash(), term.evidence());
+        && !closure.hasChangedEntry(
+            FunctionBuckets.getFactEntry(functionHash, task.hash), term.evidence())
+        && !closure.hasChangedEntry(functionHash, term.evidence());
   }
 
   /** Early cutoff: commits the stored value with new input versions, and no worker runs. */

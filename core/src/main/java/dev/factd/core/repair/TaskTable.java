@@ -245,6 +245,21 @@ final class TaskTable {
     tasksWithoutWorker.put(task.function, task);
   }
 
+  /** Gives a task that has no lease another version of its function. */
+  void setFunction(Task task, FunctionState function) {
+    boolean lacksWorker = tasksWithoutWorker.remove(task.function, task);
+    int failedCount = task.getFailure() == null ? 0 : 1;
+    task.function.addStaleCount(-1);
+    task.function.addFailedCount(-failedCount);
+    task.function = function;
+    function.addStaleCount(1);
+    function.addFailedCount(failedCount);
+    task.clearCrashedAttempts();
+    if (lacksWorker) {
+      enqueue(task, false);
+    }
+  }
+
   void onWorkerAvailable(FunctionState function) {
     tasksWithoutWorker.removeAll(function).forEach(task -> enqueue(task, false));
   }

@@ -5,6 +5,7 @@ import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.Revisions;
+import dev.factd.protocol.RolloutAction;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteResponse;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -35,13 +36,19 @@ final class Changes {
       if (responses.get(index).getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
           && Revisions.getEntryRevision(responses.get(index)) == revision) {
         for (Change change : entry.getWrites(index).getRequest().getChangesList()) {
-          if (!change.hasSetHoldPolicy()) {
+          if (hasDependents(change)) {
             hashes.add(getHash(change));
           }
         }
       }
     }
     return hashes.toLongArray();
+  }
+
+  private static boolean hasDependents(Change change) {
+    return change.hasChangeRollout()
+        ? change.getChangeRollout().getAction() == RolloutAction.ROLLOUT_ACTION_ABORT
+        : !change.hasSetHoldPolicy();
   }
 
   static long getHash(Change change) {

@@ -1,6 +1,7 @@
 package dev.factd.core.root;
 
 import dev.factd.core.api.RequestException;
+import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.LongTable;
 import dev.factd.core.table.MemorySize;
@@ -8,6 +9,10 @@ import dev.factd.core.table.RecordTable;
 import dev.factd.protocol.ErrorCode;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The storage of an {@link EvidenceTable}, which a snapshot replaces as a whole. */
 final class EvidenceRows {
@@ -18,6 +23,12 @@ final class EvidenceRows {
 
   // The version times 2, plus 1 for a tombstone.
   final LongTable[] versions = new LongTable[KIND_COUNT];
+
+  // By FunctionBuckets.removeBucket. It replaces the versions of that kind.
+  final Map<Long, Deployment> deployments = new ConcurrentHashMap<>();
+
+  // The functions that have an unfinished rollout.
+  final Set<String> rolloutFunctions = new TreeSet<>();
 
   // The deadlines of the evidence records that expire.
   final LongTable deadlines = new LongTable(0);
@@ -46,6 +57,7 @@ final class EvidenceRows {
     System.arraycopy(versions, 0, copy.versions, 0, KIND_COUNT);
     copy.records[KeyHash.FACT] = records[KeyHash.FACT];
     copy.records[KeyHash.FUNCTION] = records[KeyHash.FUNCTION];
+    copy.deployments.putAll(deployments);
     copy.newestTombstoneRevision = newestTombstoneRevision;
     copy.newestDefinitionRevision = newestDefinitionRevision;
     copy.lacksValues = true;
@@ -77,19 +89,31 @@ final class EvidenceRows {
       newestDefinitionRevision = Math.max(newestDefinitionRevision, record.version());
     }
     records[KeyHash.getKind(hash)].put(hash, encoded);
+    if (KeyHash.getKind(hash) == KeyHash.FUNCTION) {
+      putDeployment(hash, Deployment.decodeRow(record));
+      return;
+    }
     if (record.deadlineMillis() != 0) {
       deadlines.put(hash, record.deadlineMillis());
     } else if (deadlines.getSize() > 0) {
       deadlines.remove(hash);
     }
     long stored = record.version() * 2 + (isTombstone ? 1 : 0);
-    // A function whose first version was only repeated has a row without a version.
-    long previous = stored == 0 ? 0 : versions[KeyHash.getKind(hash)].put(hash, stored);
+    long previous = versions[KeyHash.getKind(hash)].put(hash, stored);
     tombstoneCounts[KeyHash.getKind(hash)] += (int) ((stored & 1) - (previous & 1));
     if (isTombstone) {
       tombstones.enqueue(record.version());
       tombstones.enqueue(hash);
       newestTombstoneRevision = Math.max(newestTombstoneRevision, record.version());
+    }
+  }
+
+  private void putDeployment(long hash, Deployment deployment) {
+    deployments.put(FunctionBuckets.removeBucket(hash), deployment);
+    if (deployment.getRolloutRevision() == 0) {
+      rolloutFunctions.remove(deployment.function);
+    } else {
+      rolloutFunctions.add(deployment.function);
     }
   }
 

@@ -1,10 +1,13 @@
 package dev.factd.core.root;
 
 import dev.factd.core.table.ByteWriter;
+import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.MemorySize;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -76,11 +79,39 @@ public final class EvidenceTable {
 
   /** Returns the revision that last changed the key, or 0. See {@link #getRecoveryEpoch}. */
   public long getVersion(long hash) {
-    long stored = rows.versions[KeyHash.getKind(hash)].get(hash);
     if (KeyHash.getKind(hash) == KeyHash.FUNCTION) {
-      return Math.max(stored >>> 1, recoveryEpoch);
+      Deployment deployment = getDeployment(hash);
+      return Math.max(deployment.getRevision(deployment.getEntryBucket(hash)), recoveryEpoch);
     }
+    long stored = rows.versions[KeyHash.getKind(hash)].get(hash);
     return (stored & 1) != 0 && stored >>> 1 <= droppedThrough ? 0 : stored >>> 1;
+  }
+
+  /** {@code entryHash} is the hash of a function or of one of its {@link FunctionBuckets}. */
+  public Deployment getDeployment(long entryHash) {
+    return rows.deployments.getOrDefault(
+        FunctionBuckets.removeBucket(entryHash), Deployment.INITIAL);
+  }
+
+  /** Like {@link #getDeployment(long)}, but ignores another function with the same hash. */
+  public Deployment getDeployment(long functionHash, String function) {
+    Deployment deployment = getDeployment(functionHash);
+    return deployment.function.equals(function) ? deployment : Deployment.INITIAL;
+  }
+
+  /** Returns the bucket that a function's entry names, or {@link FunctionBuckets#ALL_BUCKETS}. */
+  public int getEntryBucket(long entryHash) {
+    return getDeployment(entryHash).getEntryBucket(entryHash);
+  }
+
+  /** Returns the names of the functions that have a row. */
+  public List<String> listFunctions() {
+    return rows.deployments.values().stream().map(deployment -> deployment.function).toList();
+  }
+
+  /** Returns the functions that have an unfinished rollout. Runs on the node loop. */
+  public Set<String> getRolloutFunctions() {
+    return rows.rolloutFunctions;
   }
 
   /** See {@link dev.factd.core.table.LongTable#prefetch}. */
@@ -92,9 +123,15 @@ public final class EvidenceTable {
     return (rows.versions[KeyHash.getKind(hash)].get(hash) & 1) != 0;
   }
 
-  /** Throws UNAVAILABLE for an evidence key after {@link #releaseValues}. */
+  /**
+   * Returns a function's row for its buckets. Throws UNAVAILABLE for an evidence key after {@link
+   * #releaseValues}.
+   */
   public @Nullable RootRecord getRecord(long hash) {
-    byte[] bytes = rows.getRecords(KeyHash.getKind(hash)).get(hash);
+    Deployment deployment =
+        KeyHash.getKind(hash) == KeyHash.FUNCTION ? getDeployment(hash) : Deployment.INITIAL;
+    long rowHash = deployment.function.isEmpty() ? hash : deployment.functionHash;
+    byte[] bytes = rows.getRecords(KeyHash.getKind(hash)).get(rowHash);
     if (bytes == null) {
       return null;
     }
@@ -102,7 +139,7 @@ public final class EvidenceTable {
     return record.isTombstone(hash) && record.version() <= droppedThrough ? null : record;
   }
 
-  /** Returns the version that workers must announce, from a function's row. */
+  /** Returns the version that a bucket was last given, from a function's row. */
   public static int getFunctionVersion(@Nullable RootRecord record) {
     return FunctionHistory.getVersionAt(record, Long.MAX_VALUE);
   }
@@ -165,7 +202,8 @@ public final class EvidenceTable {
   void put(long hash, RootRecord record) {
     rows.put(hash, record, record.encode(writer));
     recentChanges.setRelease((int) (changeCount.get() % RECENT_CHANGE_COUNT), hash);
-    changeCount.incrementAndGet();
+    // A function has many entries, so its change voids the cached checks of closures.
+    changeCount.addAndGet(KeyHash.getKind(hash) == KeyHash.FUNCTION ? RECENT_CHANGE_COUNT : 1);
   }
 
   void setRevision(long revision) {

@@ -16,9 +16,7 @@ public final class FunctionHistory {
 
   private FunctionHistory() {}
 
-  /**
-   * Returns the version that workers had to announce at {@code revision}, or 0 if it is unknown.
-   */
+  /** Returns the version of a bucket whose revision is {@code revision}, or 0 if it is unknown. */
   public static int getVersionAt(@Nullable RootRecord row, long revision) {
     return decodeRow(row).getChangesList().stream()
         .filter(change -> change.getRevision() <= revision)
@@ -40,19 +38,16 @@ public final class FunctionHistory {
         || repeats.contains(revision);
   }
 
-  static FunctionRow.Builder addChange(FunctionRow row, int version, long revision) {
-    return row.toBuilder()
-        .clearChanges()
+  static void addChange(FunctionRow.Builder row, int version, long revision) {
+    List<VersionChange> earlier = row.getChangesList().stream().limit(MAX_EARLIER_COUNT).toList();
+    row.clearChanges()
         .addChanges(VersionChange.newBuilder().setVersion(version).setRevision(revision))
-        .addAllChanges(row.getChangesList().stream().limit(MAX_EARLIER_COUNT).toList());
+        .addAllChanges(earlier);
   }
 
-  static FunctionRow.Builder addRepeat(FunctionRow row, long revision) {
-    return row.toBuilder()
-        .clearRepeatRevisions()
-        .addRepeatRevisions(revision)
-        .addAllRepeatRevisions(
-            row.getRepeatRevisionsList().stream().limit(MAX_REPEAT_COUNT - 1).toList());
+  static void addRepeat(FunctionRow.Builder row, long revision) {
+    List<Long> earlier = row.getRepeatRevisionsList().stream().limit(MAX_REPEAT_COUNT - 1).toList();
+    row.clearRepeatRevisions().addRepeatRevisions(revision).addAllRepeatRevisions(earlier);
   }
 
   static FunctionRow decodeRow(@Nullable RootRecord row) {

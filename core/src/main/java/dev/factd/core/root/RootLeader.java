@@ -106,10 +106,12 @@ final class RootLeader {
     sequencer.onWriteApplied(request);
   }
 
-  /** A renewal makes nothing stale, so no repair gains from holding it. */
+  /** No repair gains from holding a renewal, and an abort must not wait. */
   private void coalesceWrite(WriteRequest request) {
-    coalescer.submitWrite(
-        isRenewal(request) ? request.toBuilder().setMaxHoldMs(0).build() : request);
+    boolean isUrgent =
+        isRenewal(request)
+            || (request.getChangesCount() == 1 && request.getChanges(0).hasChangeRollout());
+    coalescer.submitWrite(isUrgent ? request.toBuilder().setMaxHoldMs(0).build() : request);
   }
 
   private boolean isRenewal(WriteRequest request) {
@@ -143,7 +145,7 @@ final class RootLeader {
 
   private static boolean isDeployment(LoggedWrite write) {
     for (Change change : write.getRequest().getChangesList()) {
-      if (change.hasSetFunctionVersion()) {
+      if (change.hasSetFunctionVersion() || change.hasChangeRollout()) {
         return true;
       }
     }

@@ -2,11 +2,12 @@ package dev.factd.core.root;
 
 import com.google.protobuf.ByteString;
 import dev.factd.core.placement.FeatureLevel;
+import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Expiry;
-import dev.factd.core.wire.FunctionRow;
 import dev.factd.core.wire.LoggedWrite;
+import dev.factd.core.wire.RolloutStep;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
@@ -87,6 +88,9 @@ final class RootState {
     isBeforeFormatThree = entry.getFormatVersion() < 3;
     table.setClockMillis(entry.getClockMs());
     entry.getExpiriesList().forEach(expiry -> applyExpiry(revision, expiry));
+    if (entry.hasRolloutStep()) {
+      applyRolloutStep(revision, entry.getRolloutStep());
+    }
     List<WriteResponse> responses = new ArrayList<>(entry.getWritesCount());
     for (LoggedWrite write : entry.getWritesList()) {
       WriteResponse response = history.findResult(write.getRequest().getId());
@@ -107,8 +111,13 @@ final class RootState {
     for (Long2ObjectMap.Entry<StagedRow> staged : Long2ObjectMaps.fastIterable(stagedRows)) {
       RootRecord row = staged.getValue().row();
       if (row.version() == revision) {
-        table.put(staged.getLongKey(), row);
-        changedHashes.add(staged.getLongKey());
+        long hash = staged.getLongKey();
+        if (KeyHash.getKind(hash) == KeyHash.FUNCTION) {
+          changedHashes.addAll(FunctionRows.collectChangedEntries(table.getDeployment(hash), row));
+        } else {
+          changedHashes.add(hash);
+        }
+        table.put(hash, row);
       } else {
         table.putUnchanged(staged.getLongKey(), row);
       }
@@ -131,6 +140,14 @@ final class RootState {
     if (row != null && row.writtenRevision() == expiry.getWrittenRevision()) {
       RootRecord tombstone = new RootRecord(row.key(), revision, revision, true, ByteString.EMPTY);
       stagedRows.put(expiry.getKeyHash(), new StagedRow(tombstone, 0));
+    }
+  }
+
+  private void applyRolloutStep(long revision, RolloutStep step) {
+    RootRecord row = table.findFunctionRecord(step.getFunction());
+    if (row != null && row.writtenRevision() == step.getWrittenRevision()) {
+      RootRecord next = new FunctionRows(row.key(), row, revision).applyStep(step.getRollout());
+      stagedRows.put(KeyHash.of(KeyHash.FUNCTION, step.getFunction()), new StagedRow(next, 0));
     }
   }
 
@@ -283,12 +300,20 @@ final class RootState {
             .setFailedIndex(index);
         return;
       }
-      String earlierKey = keysByHash.put(hashes[index], key);
+      String earlierKey = keysByHash.put(FunctionBuckets.removeBucket(hashes[index]), key);
       RootRecord record = getRow(hashes[index]);
       String existingKey = record != null ? record.key().toStringUtf8() : earlierKey;
       if (existingKey != null && !existingKey.equals(key)) {
         response.setOutcome(WriteOutcome.WRITE_OUTCOME_HASH_COLLISION).setFailedIndex(index);
         return;
+      }
+      if (request.getChanges(index).hasChangeRollout()) {
+        WriteOutcome outcome =
+            FunctionRows.checkChange(record, request.getChanges(index).getChangeRollout());
+        if (outcome != WriteOutcome.WRITE_OUTCOME_APPLIED) {
+          response.setOutcome(outcome).setFailedIndex(index);
+          return;
+        }
       }
     }
     response.setOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED);
@@ -361,19 +386,12 @@ final class RootState {
                   0);
       case SET_FUNCTION_VERSION -> {
         int version = change.getSetFunctionVersion().getVersion();
-        FunctionRow row = FunctionHistory.decodeRow(previous);
-        if (version != EvidenceTable.getFunctionVersion(previous)) {
-          ByteString value =
-              FunctionHistory.addChange(row, version, revision).build().toByteString();
-          yield new RootRecord(key, revision, revision, false, value);
-        }
-        if (isBeforeFormatThree) {
-          yield null;
-        }
-        long kept = previous == null ? 0 : previous.version();
-        ByteString value = FunctionHistory.addRepeat(row, revision).build().toByteString();
-        yield new RootRecord(key, kept, kept, false, value, revision, 0, 0);
+        yield isBeforeFormatThree && version == EvidenceTable.getFunctionVersion(previous)
+            ? null
+            : new FunctionRows(key, previous, revision).setVersion(version);
       }
+      case CHANGE_ROLLOUT ->
+          new FunctionRows(key, previous, revision).changeRollout(change.getChangeRollout());
       case SET_HOLD_POLICY -> {
         HoldPolicy policy = change.getSetHoldPolicy();
         if (policy.hasMaxHoldMs()) {

@@ -16,7 +16,7 @@ final class RequestRouting {
       return false;
     }
     return switch (request.getRequestCase()) {
-      case LOOKUP, FUNCTION_QUERY, WORKER_QUERY, SPLIT_CURSOR -> false;
+      case LOOKUP, FUNCTION_QUERY, SPLIT_CURSOR -> false;
       case DEFINE ->
           hasMovedKey(
               request.getDefine().getDefinitionsList().stream().map(Definition::getKey), split);

@@ -77,9 +77,11 @@ final class RequestServer {
               request.getScanEndCursor(),
               response -> replier.accept(reply.setScan(response)),
               refuse);
-      case WORKER_QUERY ->
+      case FUNCTIONS_QUERY ->
+          replier.accept(reply.setFunctions(leader.describeFunctions(request.getFunctionsQuery())));
+      case ROLLOUT_QUERY ->
           replier.accept(
-              reply.addAllWorkerVersions(leader.findWorkerVersions(request.getWorkerQuery())));
+              reply.setRollout(leader.repairs.describeRollout(request.getRolloutQuery())));
       case INSPECTION -> leader.inspector.receiveRequest(request.getInspection(), replier, refuse);
       case SUBSCRIBE -> subscriptions.subscribe(request.getSubscribe(), replier, refuse);
       case UNSUBSCRIBE -> subscriptions.unsubscribe(request.getUnsubscribe(), replier, refuse);

@@ -15,15 +15,15 @@ import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.notice.NoticeDelivery;
 import dev.factd.core.repair.RepairHost;
 import dev.factd.core.repair.ShardRepairs;
+import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
+import dev.factd.core.wire.FunctionsReply;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.ShardMessage;
-import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.ShardMap;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -261,13 +261,15 @@ public final class ShardLeader implements LeaderLog.Listener {
     return status.build();
   }
 
-  /** Returns the versions of a function that the workers of this node have. */
-  List<Integer> findWorkerVersions(String function) {
-    return replica.host.getWorkerSessions().stream()
-        .flatMap(session -> session.hello.getFunctionsList().stream())
-        .filter(offer -> offer.getFunction().equals(function))
-        .map(FunctionOffer::getVersion)
-        .distinct()
-        .toList();
+  FunctionsReply describeFunctions(boolean listsWorkers) {
+    FunctionsReply.Builder reply =
+        FunctionsReply.newBuilder().addAllFunctions(repairs.listFunctionsWithStaleFacts());
+    if (listsWorkers) {
+      int nodeId = replica.host.getConfig().nodeId();
+      for (WorkerSession session : replica.host.getWorkerSessions()) {
+        reply.addWorkers(session.describeWorker().addNodeIds(nodeId));
+      }
+    }
+    return reply.build();
   }
 }

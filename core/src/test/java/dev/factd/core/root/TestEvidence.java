@@ -9,7 +9,9 @@ public final class TestEvidence {
   /** Applies one revision that changes the key {@code hash}. */
   public static void changeKey(EvidenceTable table, long hash) {
     long revision = table.getRevision() + 1;
-    table.put(hash, new RootRecord(ByteString.EMPTY, revision, revision, false, ByteString.EMPTY));
+    // Also a valid value of a function's row.
+    ByteString value = ByteString.copyFromUtf8("2");
+    table.put(hash, new RootRecord(ByteString.EMPTY, revision, revision, false, value));
     table.setRevision(revision);
   }
 

@@ -20,17 +20,23 @@ import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.GetNodeStatusRequest;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.GetRolloutRequest;
 import dev.factd.protocol.GetTopologyRequest;
 import dev.factd.protocol.InitClusterRequest;
 import dev.factd.protocol.InitClusterResponse;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
+import dev.factd.protocol.ListFunctionsRequest;
+import dev.factd.protocol.ListFunctionsResponse;
+import dev.factd.protocol.ListWorkersRequest;
+import dev.factd.protocol.ListWorkersResponse;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.Rollout;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
@@ -110,6 +116,23 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   public void waitForRepairs(
       WaitForRepairsRequest request, StreamObserver<RepairProgress> observer) {
     sendReadResult(node.waitForRepairs(request, Context.current()::isCancelled), observer);
+  }
+
+  @Override
+  public void getRollout(GetRolloutRequest request, StreamObserver<Rollout> observer) {
+    sendReadResult(node.getRollout(request), observer);
+  }
+
+  @Override
+  public void listFunctions(
+      ListFunctionsRequest request, StreamObserver<ListFunctionsResponse> observer) {
+    sendReadResult(node.listFunctions(), observer);
+  }
+
+  @Override
+  public void listWorkers(
+      ListWorkersRequest request, StreamObserver<ListWorkersResponse> observer) {
+    sendReadResult(node.listWorkers(), observer);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.factd.server.http;
 
 import dev.factd.core.api.NodeApi;
+import dev.factd.protocol.GetRolloutRequest;
 import dev.factd.protocol.InputKey;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.WaitForRepairsRequest;
@@ -9,7 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The resources that list facts and wait for repairs. Thread-safe. */
+/** The resources that list facts, functions and workers, and follow repairs. Thread-safe. */
 final class InspectionRoutes {
   private static final List<String> LIST_PARAMETERS =
       List.of("statuses", "function", "prefix", "cursor", "omit_facts");
@@ -39,7 +40,18 @@ final class InspectionRoutes {
             "/v1/repairs",
             Role.READER,
             List.of("revision", "wait_ms"),
-            this::waitForRepairs));
+            this::waitForRepairs),
+        new Route("GET", "/v1/rollouts/", Role.READER, this::getRollout),
+        new Route(
+            "GET",
+            "/v1/functions",
+            Role.READER,
+            call -> call.sendJson(200, node.listFunctions().join())),
+        new Route(
+            "GET",
+            "/v1/workers",
+            Role.READER,
+            call -> call.sendJson(200, node.listWorkers().join())));
   }
 
   private void listDependents(HttpCall call) throws IOException {
@@ -58,5 +70,10 @@ final class InspectionRoutes {
         call.mergeParameters(WaitForRepairsRequest.newBuilder()).build();
     call.sendJson(
         200, node.waitForRepairs(request, call.getExchange().watchDisconnection()).join());
+  }
+
+  private void getRollout(HttpCall call) throws IOException {
+    GetRolloutRequest request = GetRolloutRequest.newBuilder().setFunction(call.getKey()).build();
+    call.sendJson(200, node.getRollout(request).join());
   }
 }

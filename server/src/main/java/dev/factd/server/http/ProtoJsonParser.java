@@ -10,6 +10,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.primitives.Doubles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -65,7 +66,8 @@ final class ProtoJsonParser {
         case STRING -> checkUnicode(text, path);
         case BYTE_STRING -> ByteString.copyFromUtf8(checkUnicode(text, path));
         case ENUM -> parseEnum(field.getEnumType().getValues(), text, path);
-        case FLOAT, DOUBLE, MESSAGE -> throw createInvalidArgument(path + " is not supported here");
+        case DOUBLE -> parseDouble(text, path);
+        case FLOAT, MESSAGE -> throw createInvalidArgument(path + " is not supported here");
       };
     } catch (NumberFormatException _) {
       int bitCount = field.getJavaType() == JavaType.INT ? Integer.SIZE : Long.SIZE;
@@ -143,6 +145,14 @@ final class ProtoJsonParser {
     } catch (IllegalArgumentException _) {
       throw createInvalidArgument(path + " is not valid base64");
     }
+  }
+
+  private static double parseDouble(String text, String path) {
+    Double value = Doubles.tryParse(text);
+    if (value == null || !Double.isFinite(value)) {
+      throw createInvalidArgument(path + " must be a number");
+    }
+    return value;
   }
 
   private static boolean parseBoolean(String text, String path) {

@@ -86,6 +86,10 @@ public final class Worker {
     loop.schedule(HEARTBEAT_INTERVAL_NANOS, this::sendHeartbeats);
   }
 
+  public Map<String, Integer> getFunctionVersions() {
+    return settings.functionVersions;
+  }
+
   /** Sets the probability of each kind of misbehavior for each lease. */
   public void setFaultProbability(double probability) {
     faultProbability = probability;

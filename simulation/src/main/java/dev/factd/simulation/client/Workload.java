@@ -3,6 +3,7 @@ package dev.factd.simulation.client;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
+import com.google.common.collect.Maps;
 import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.GetRequest;
@@ -102,6 +103,19 @@ public final class Workload {
     writeLoad.startExpiringFeed(() -> isActive);
   }
 
+  /** Adds rollouts to the started load, of versions that no other write sets. */
+  public void startRollouts() {
+    List<Integer> versions = List.of(1_001, 1_002);
+    for (int version : versions) {
+      for (int count = random.nextInt(1, 3); count > 0; count--) {
+        startWorker(
+            "worker " + count + " of version " + version,
+            Maps.toMap(RandomGraph.FUNCTIONS, _ -> version));
+      }
+    }
+    writeLoad.startRollouts(() -> isActive, versions);
+  }
+
   /** Stops new requests and client faults. Workers and subscribers go on. */
   public void stop() {
     isActive = false;
@@ -174,13 +188,17 @@ public final class Workload {
   }
 
   public void startWorker(String name) {
+    startWorker(name, functionVersions);
+  }
+
+  private void startWorker(String name, Map<String, Integer> offeredVersions) {
     Worker worker =
         new Worker(
             cluster,
             catalog,
             new Worker.Settings(
                 name,
-                functionVersions,
+                offeredVersions,
                 scheduler.drawElement(List.of(250, 250, 1_000, 10_000)),
                 scheduler.drawElement(List.of(1_000, 300_000)),
                 scheduler.drawElement(List.of(1, 4, 64)),

@@ -10,6 +10,8 @@ import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.FunctionVersion;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.HoldPolicy;
+import dev.factd.protocol.RolloutAction;
+import dev.factd.protocol.RolloutChange;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequestOrBuilder;
 import dev.factd.protocol.WriteResponse;
@@ -25,6 +27,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Sends random evidence writes, churn, definitions and changes of facts and functions. */
 final class WriteLoad {
@@ -101,6 +104,41 @@ final class WriteLoad {
             sendAndReadBack(writer, WriteRequest.newBuilder().addChanges(put));
           }
         });
+  }
+
+  /** Starts, widens, pauses, resumes and aborts rollouts. Some requests conflict with the state. */
+  void startRollouts(BooleanSupplier isActive, List<Integer> versions) {
+    Consumer<RolloutAction> sender = action -> changeRollout(action, versions);
+    sender.accept(RolloutAction.ROLLOUT_ACTION_START);
+    scheduler.repeatWhile(
+        isActive,
+        drawIntervalNanos(100, 2_000),
+        () -> sender.accept(RolloutAction.forNumber(Math.max(0, random.nextInt(-2, 4)))));
+  }
+
+  private void changeRollout(RolloutAction action, List<Integer> versions) {
+    String function = scheduler.drawElement(RandomGraph.FUNCTIONS);
+    RolloutChange.Builder change =
+        RolloutChange.newBuilder().setFunction(function).setAction(action);
+    if (action == RolloutAction.ROLLOUT_ACTION_START) {
+      change
+          .setVersion(scheduler.drawElement(versions))
+          .setPercent(scheduler.drawElement(List.of(5.0, 40.0, 100.0, 100.0)))
+          .setMaxFailedCount(scheduler.drawElement(List.of(0, 1_000)));
+    }
+    if (changingKeys.add(function)) {
+      WriteRequest.Builder request =
+          WriteRequest.newBuilder().addChanges(Change.newBuilder().setChangeRollout(change));
+      new Writer(cluster, transport)
+          .sendWrite(
+              request,
+              response -> {
+                changingKeys.remove(function);
+                if (action == RolloutAction.ROLLOUT_ACTION_ABORT) {
+                  onAcknowledgement.accept(request, response);
+                }
+              });
+    }
   }
 
   void defineFacts(List<String> keys) {

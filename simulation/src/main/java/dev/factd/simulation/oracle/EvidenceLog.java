@@ -5,11 +5,14 @@ import static dev.factd.simulation.runtime.Invariant.P1_ACKNOWLEDGED_WRITE_SURVI
 import static dev.factd.simulation.runtime.Invariant.RECORD_EXPIRES_AFTER_TTL;
 import static dev.factd.simulation.runtime.Invariant.RULE_10_RETRY_APPLIES_ONCE;
 
+import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.Expiry;
+import dev.factd.core.wire.RolloutStep;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.Definition;
+import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.Revisions;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteResponse;
@@ -51,6 +54,8 @@ final class EvidenceLog {
 
   private final History history;
   private final Map<Key, NavigableMap<Long, Entry>> entries = new HashMap<>();
+  private final Map<String, DeploymentLog> deployments = new HashMap<>();
+  private final long checkedRevision;
   private final Set<Long> reservedRevisions = new HashSet<>();
 
   EvidenceLog(History history) {
@@ -60,6 +65,7 @@ final class EvidenceLog {
   /** Builds the log, and checks the evidence reads and conditions through {@code lastRevision}. */
   EvidenceLog(History history, long lastRevision) {
     this.history = history;
+    this.checkedRevision = lastRevision;
     List<Write> newestFirst = new ArrayList<>(history.writes.values());
     newestFirst.removeIf(write -> write.response == null);
     newestFirst.sort(
@@ -68,6 +74,9 @@ final class EvidenceLog {
                 second.request.getId().getSequence(), first.request.getId().getSequence()));
     newestFirst.forEach(this::addWrite);
     history.rootEntries.headMap(lastRevision, true).forEach(this::addExpiries);
+    List.copyOf(entries.keySet()).stream()
+        .filter(key -> key.kind() == KeyKind.KEY_KIND_FUNCTION)
+        .forEach(key -> getDeployments(key.name()));
     history.evidenceReads.stream()
         .filter(read -> read.revision() <= lastRevision)
         .forEach(this::checkRead);
@@ -282,9 +291,40 @@ final class EvidenceLog {
     return null;
   }
 
-  int getFunctionVersion(String function, long revision) {
-    Map.Entry<Long, Entry> newest = getEntries(Key.ofFunction(function)).floorEntry(revision);
-    return newest == null ? 1 : newest.getValue().change.getSetFunctionVersion().getVersion();
+  /** {@code bucket} is a result of {@link Key#ofBucket}. */
+  int getFunctionVersion(Key bucket, long revision) {
+    return getDeployments(bucket.name()).getVersion(bucket.bucket(), revision);
+  }
+
+  /** Returns the writes and steps after {@code revision} that gave any bucket another version. */
+  Collection<Write> findVersionChanges(String function, long revision) {
+    return getDeployments(function)
+        .findChanges(FunctionBuckets.ALL_BUCKETS)
+        .tailMap(revision, false)
+        .values();
+  }
+
+  private DeploymentLog getDeployments(String function) {
+    return deployments.computeIfAbsent(function, this::replayDeployments);
+  }
+
+  private DeploymentLog replayDeployments(String function) {
+    DeploymentLog log = new DeploymentLog(checkedRevision);
+    NavigableMap<Long, Runnable> events = new TreeMap<>();
+    getEntries(Key.ofFunction(function))
+        .forEach(
+            (revision, entry) ->
+                events.put(
+                    revision, () -> log.addChange(revision, entry.change, entry.writes.getLast())));
+    history.rootEntries.forEach(
+        (revision, logged) -> {
+          RolloutStep step = logged.entry().getRolloutStep();
+          if (step.getFunction().equals(function)) {
+            events.put(revision, () -> log.addStep(revision, step, logged.commit()));
+          }
+        });
+    events.values().forEach(Runnable::run);
+    return log;
   }
 
   /**
@@ -372,6 +412,21 @@ final class EvidenceLog {
   }
 
   private NavigableMap<Long, Entry> getEntries(Key key) {
-    return entries.computeIfAbsent(key, _ -> new TreeMap<>());
+    NavigableMap<Long, Entry> keyEntries = entries.get(key);
+    if (keyEntries == null) {
+      keyEntries = key.equals(key.withoutBucket()) ? new TreeMap<>() : collectBucketEntries(key);
+      entries.put(key, keyEntries);
+    }
+    return keyEntries;
+  }
+
+  private NavigableMap<Long, Entry> collectBucketEntries(Key bucket) {
+    NavigableMap<Long, Entry> bucketEntries = new TreeMap<>();
+    getDeployments(bucket.name())
+        .findChanges(bucket.bucket())
+        .forEach(
+            (revision, write) ->
+                bucketEntries.computeIfAbsent(revision, _ -> new Entry()).writes.add(write));
+    return bucketEntries;
   }
 }

@@ -8,7 +8,6 @@ import static dev.factd.simulation.runtime.Invariant.WAIT_COVERS_DEPENDENTS;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import dev.factd.protocol.Change;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.ListFactsRequest;
@@ -70,21 +69,17 @@ final class InspectionChecker {
                 .filter(Objects::nonNull);
     List<Key> functions = keys.filter(key -> key.kind() == KeyKind.KEY_KIND_FUNCTION).toList();
     WAIT_COVERS_DEPENDENTS.check(
-        history.writes.values().stream()
-            .anyMatch(write -> mayReplaceVersion(write, functions, request.getRevision())),
+        functions.stream().anyMatch(function -> mayBeReplaced(function, request.getRevision())),
         () -> request + " failed, although no later write set a version of " + functions);
   }
 
   /** Also counts a write without a response. */
-  private boolean mayReplaceVersion(History.Write write, List<Key> functions, long revision) {
-    return (write.response == null || Revisions.getEntryRevision(write.response) > revision)
-        && write.request.getChangesList().stream()
-            .map(Change::getSetFunctionVersion)
-            .anyMatch(
-                target ->
-                    functions.contains(Key.ofFunction(target.getFunction()))
-                        && target.getVersion()
-                            != log.getFunctionVersion(target.getFunction(), revision));
+  private boolean mayBeReplaced(Key function, long revision) {
+    return !log.findVersionChanges(function.name(), revision).isEmpty()
+        || history.writes.values().stream()
+            .filter(write -> write.response == null)
+            .flatMap(write -> write.request.getChangesList().stream())
+            .anyMatch(change -> function.equals(Key.ofChange(change)));
   }
 
   /** A deployment shares its revision with no other write. */
@@ -94,16 +89,11 @@ final class InspectionChecker {
 
   /** Fails if another version of {@code function} was acknowledged before the wait began. */
   private void checkNotReplaced(FinishedWait wait, String function, long revision) {
-    int version = log.getFunctionVersion(function, revision);
-    log.findWrites(List.of(Key.ofFunction(function)), revision, History.NEVER)
+    log.findVersionChanges(function, revision)
         .forEach(
             write ->
                 WAIT_COVERS_DEPENDENTS.check(
-                    write.response == null
-                        || write.endNanos >= wait.startNanos()
-                        || log.getFunctionVersion(
-                                function, Revisions.getEntryRevision(write.response))
-                            == version,
+                    write.endNanos >= wait.startNanos(),
                     () -> wait + " succeeded after " + write.request));
   }
 
@@ -138,7 +128,9 @@ final class InspectionChecker {
           lookup == null ? null : commitFinder.apply(factKey, lookup.result().getVersion());
       if (commit != null
           && log.findFirstChange(
-                  keys.stream().filter(commit.evaluation().closure::contains).toList(),
+                  commit.evaluation().closure.stream()
+                      .filter(key -> keys.contains(key.withoutBucket()))
+                      .toList(),
                   commit.notice().getRevision())
               <= revision) {
         unrepaired.add(lookup);

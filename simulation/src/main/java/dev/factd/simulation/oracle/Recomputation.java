@@ -79,9 +79,10 @@ final class Recomputation {
     }
     Program program = catalog.getProgram(getDefinition(factKey).getParameters());
     evaluation.function = program.function();
-    evaluation.functionVersion = log.getFunctionVersion(program.function(), revision);
+    Key bucket = Key.ofBucket(program.function(), factKey);
+    evaluation.functionVersion = log.getFunctionVersion(bucket, revision);
     evaluation.closure.add(Key.ofFact(factKey));
-    evaluation.closure.add(Key.ofFunction(program.function()));
+    evaluation.closure.add(bucket);
     if (program.run(evaluation.functionVersion, key -> readInput(evaluation, key))
         instanceof Program.Returned returned) {
       evaluation.state = State.COMPUTED;

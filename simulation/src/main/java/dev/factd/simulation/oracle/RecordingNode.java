@@ -27,10 +27,15 @@ import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.GetResponse;
+import dev.factd.protocol.GetRolloutRequest;
 import dev.factd.protocol.InitClusterRequest;
 import dev.factd.protocol.InitClusterResponse;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListFactsResponse;
+import dev.factd.protocol.ListFunctionsRequest;
+import dev.factd.protocol.ListFunctionsResponse;
+import dev.factd.protocol.ListWorkersRequest;
+import dev.factd.protocol.ListWorkersResponse;
 import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
@@ -40,6 +45,7 @@ import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.Revisions;
+import dev.factd.protocol.Rollout;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
 import dev.factd.protocol.ScanFactsRequest;
@@ -383,6 +389,22 @@ public final class RecordingNode implements NodeApi {
                 new History.FinishedWait(request, progress, startNanos, scheduler.getTimeNanos()));
           }
         });
+  }
+
+  @Override
+  public CompletableFuture<Rollout> getRollout(GetRolloutRequest request) {
+    return observeCall(request, node.getRollout(request), response -> {});
+  }
+
+  @Override
+  public CompletableFuture<ListFunctionsResponse> listFunctions() {
+    return observeCall(
+        ListFunctionsRequest.getDefaultInstance(), node.listFunctions(), response -> {});
+  }
+
+  @Override
+  public CompletableFuture<ListWorkersResponse> listWorkers() {
+    return observeCall(ListWorkersRequest.getDefaultInstance(), node.listWorkers(), response -> {});
   }
 
   /** Whether a wait has failed because another function version replaced the awaited one. */

@@ -30,6 +30,8 @@ public enum Invariant {
   CONDITION_IS_EVALUATED,
   /** A record expires only after the time to live of its last put. */
   RECORD_EXPIRES_AFTER_TTL,
+  /** A rollout moves facts only forward, up to its percentage, and never while it is paused. */
+  ROLLOUT_FOLLOWS_REQUESTS,
   /** STALE and NOT_FOUND have a cause, and a version that was STALE is never VALID again. */
   STATUS_IS_JUSTIFIED,
   /** Every VALID result of a consistent lookup is current at the revision that it returns. */

@@ -191,7 +191,8 @@ class MalformedRequestTest {
       case BOOLEAN -> random.nextBoolean();
       case ENUM -> field.getEnumType().findValueByNumberCreatingIfUnknown((int) number);
       case MESSAGE -> fillMessage(parent.newBuilderForField(field), random).build();
-      case FLOAT, DOUBLE -> throw new IllegalArgumentException("no values for " + field);
+      case DOUBLE -> Double.valueOf(random.nextInt(4) == 0 ? Double.NaN : (double) number);
+      case FLOAT -> throw new IllegalArgumentException("no values for " + field);
     };
   }
 }

@@ -25,8 +25,11 @@ import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.OfferedFunction;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.Rollout;
 import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.VersionWorkers;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
@@ -110,11 +113,7 @@ public final class JavaDriver {
     return switch (call.path(0).asText()) {
       case "put" -> client.put(name, toBytes(call.path(2))).getRevision();
       case "put_expiring" ->
-          client
-              .async()
-              .put(name, toBytes(call.path(2)), toDuration(call.path(3)))
-              .join()
-              .getVersion();
+          client.put(name, toBytes(call.path(2)), toDuration(call.path(3))).getVersion();
       case "publish_expiring" ->
           client
               .createPublisher()
@@ -150,6 +149,12 @@ public final class JavaDriver {
             client.waitForRepairs(call.path(1).asLong(), toDuration(call.path(2)));
         yield List.of(progress.getIsDone(), progress.getFailedCount());
       }
+      case "abort_rollout" -> client.abortRollout(name).getRevision();
+      case "wait_for_rollout" -> {
+        Rollout rollout = client.waitForRollout(name, toDuration(call.path(2)));
+        yield List.of(rollout.getState().name(), rollout.getMovedCount());
+      }
+      case "list_worker_versions" -> listWorkerVersions(name);
       case "start_compare_and_set" ->
           client.async().compareAndSet(name, call.path(2).asLong(), toBytes(call.path(3))).isDone();
       case "start_put_all" ->
@@ -180,6 +185,10 @@ public final class JavaDriver {
       case "delete" -> client.delete(name);
       case "publish" -> publishValues(toKeys(call.path(1)), call.path(2).asInt());
       case "deploy_version" -> client.deployFunctionVersion(name, call.path(2).asInt());
+      case "start_rollout" ->
+          client.startRollout(name, call.path(2).asInt(), call.path(3).asDouble());
+      case "pause_rollout" -> client.pauseRollout(name);
+      case "resume_rollout" -> client.resumeRollout(name);
       case "start_worker" ->
           worker =
               Worker.builder(options)
@@ -203,6 +212,21 @@ public final class JavaDriver {
       case "wait_for_consumer" -> consumer.getTermination().join();
       default -> throw new IllegalArgumentException("unknown operation " + call.path(0));
     }
+  }
+
+  private List<List<Integer>> listWorkerVersions(String function) {
+    return List.of(
+        client.listFunctions().stream()
+            .filter(info -> info.getFunction().equals(function))
+            .flatMap(info -> info.getWorkersList().stream())
+            .map(VersionWorkers::getVersion)
+            .toList(),
+        client.listWorkers().stream()
+            .flatMap(info -> info.getFunctionsList().stream())
+            .filter(offer -> offer.getFunction().equals(function))
+            .map(OfferedFunction::getVersion)
+            .sorted()
+            .toList());
   }
 
   private List<String> defineFacts(String function, JsonNode scripts) {

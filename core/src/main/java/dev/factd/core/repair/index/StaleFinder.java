@@ -5,6 +5,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.index.DependentSearch;
 import dev.factd.core.index.ReplicaIndex;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.LongTable;
 import dev.factd.core.table.Pages;
@@ -37,6 +38,7 @@ public final class StaleFinder {
     /** The root log may have redefined or deleted the fact. */
     void onDefinitionChange(long factHash);
 
+    /** A function's version may have changed in all buckets. */
     void onFunctionChange();
 
     /** Applies a change of a key to the fact's task. Returns false if the fact has none. */
@@ -53,6 +55,9 @@ public final class StaleFinder {
     final DependentSearch search = index.createSearch();
     int nextChange;
     long cause = UNKNOWN_KEY;
+
+    /** The search of a bucket also finds many facts that do not depend on it. */
+    boolean isOfFunction;
 
     /** The facts that the search has visited were checked at this revision or a later one. */
     long visitedRevision;
@@ -213,7 +218,9 @@ public final class StaleFinder {
         if (!job.search.isFinished()) {
           job.search.collectBatch(hashes);
           budget -= hashes.size();
-          hashes.removeIf(hash -> listener.recheckTask(hash, job.cause));
+          if (!job.isOfFunction) {
+            hashes.removeIf(hash -> listener.recheckTask(hash, job.cause));
+          }
           checkFacts(hashes, job.cause);
         } else if (startedKeys.add(job.changedHashes.getLong(job.nextChange))) {
           long keyHash = job.changedHashes.getLong(job.nextChange++);
@@ -244,8 +251,12 @@ public final class StaleFinder {
   private void beginChange(Job job, long keyHash) {
     unstartedKeys.remove(keyHash);
     job.cause = job.changedHashes.size() <= MAX_CAUSES_PER_REVISION ? keyHash : BULK_KEY;
-    if (KeyHash.getKind(keyHash) == KeyHash.FUNCTION) {
-      listener.onFunctionChange();
+    job.isOfFunction = KeyHash.getKind(keyHash) == KeyHash.FUNCTION;
+    if (job.isOfFunction) {
+      job.cause = FunctionBuckets.getCauseKey(keyHash);
+      if (term.evidence().getEntryBucket(keyHash) == FunctionBuckets.ALL_BUCKETS) {
+        listener.onFunctionChange();
+      }
     } else if (KeyHash.getKind(keyHash) == KeyHash.FACT) {
       listener.onDefinitionChange(keyHash);
     }

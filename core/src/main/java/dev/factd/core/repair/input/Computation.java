@@ -13,7 +13,8 @@ import java.util.List;
  * Everything that one run of a function depends on.
  *
  * @param keyRevision the version of the fact's own key in the evidence table
- * @param functionRevision the version of the function's name in the evidence table
+ * @param functionHash the entry of the function for the fact's bucket
+ * @param functionRevision the version of that entry in the evidence table
  * @param changeCount the evidence table's change count before any of the versions was checked
  */
 public record Computation(

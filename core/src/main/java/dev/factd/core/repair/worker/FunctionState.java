@@ -1,14 +1,14 @@
 package dev.factd.core.repair.worker;
 
+import dev.factd.core.root.Deployment;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.KeyHash;
-import dev.factd.protocol.FunctionStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One function at one shard leader: its current version, its workers and its compute time. */
+/** One version of a function at one shard leader: its workers and its compute time. */
 public final class FunctionState {
   /** Assumed until a run has been measured. It is long, so that nothing is prefetched. */
   private static final long INITIAL_COMPUTE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -25,10 +25,13 @@ public final class FunctionState {
 
   private final String name;
   private final long hash;
+  private final int version;
   final List<Offer> offers = new ArrayList<>();
-  private int version;
-  private long revision;
-  private int workerCount;
+
+  /** Whether it has had a worker or a stale fact since {@link FunctionTable} last checked. */
+  boolean wasUsed = true;
+
+  private @Nullable MoveCounter moveCounter;
   private long workerGroupId;
   private long meanComputeNanos = INITIAL_COMPUTE_NANOS;
   private long longestComputeNanos;
@@ -40,20 +43,33 @@ public final class FunctionState {
   private int staleCount;
   private int failedCount;
 
-  FunctionState(String name) {
+  FunctionState(String name, int version) {
     this.name = name;
     this.hash = KeyHash.of(KeyHash.FUNCTION, name);
+    this.version = version;
   }
 
-  /** Call after {@link #offers} or the function's version has changed. */
-  void refresh(EvidenceTable evidence) {
-    // Read first, so that a change in between makes the next result stale.
-    revision = evidence.getVersion(hash);
-    version = EvidenceTable.getFunctionVersion(evidence.findFunctionRecord(name));
-    List<Offer> current = offers.stream().filter(Offer::isCurrent).toList();
-    workerCount = current.size();
+  /** Call after {@link #offers} has changed. */
+  void refreshWorkers() {
+    wasUsed = true;
     workerGroupId =
-        current.stream().mapToLong(offer -> offer.getSession().functionsHash).distinct().sum();
+        offers.stream().mapToLong(offer -> offer.getSession().functionsHash).distinct().sum();
+  }
+
+  public Deployment getDeployment(EvidenceTable evidence) {
+    return evidence.getDeployment(hash, name);
+  }
+
+  /** Returns the counter of the unfinished rollout of this version, or null if there is none. */
+  public @Nullable MoveCounter findMoveCounter(EvidenceTable evidence) {
+    Deployment deployment = getDeployment(evidence);
+    if (deployment.getRolloutRevision() == 0 || deployment.getNextVersion() != version) {
+      moveCounter = null;
+    } else if (moveCounter == null
+        || moveCounter.rolloutRevision != deployment.getRolloutRevision()) {
+      moveCounter = new MoveCounter(deployment.getRolloutRevision());
+    }
+    return moveCounter;
   }
 
   public String getName() {
@@ -66,11 +82,6 @@ public final class FunctionState {
 
   public int getVersion() {
     return version;
-  }
-
-  /** Returns the revision of {@link #getVersion} in the evidence table. */
-  public long getRevision() {
-    return revision;
   }
 
   /** Follows larger results at once, and smaller ones slowly. */
@@ -91,16 +102,12 @@ public final class FunctionState {
     leaseHeapBytes += delta;
   }
 
-  /** Returns the number of workers that have the current version. */
   public int getWorkerCount() {
-    return workerCount;
+    return offers.size();
   }
 
   public boolean areAllWorkersStalled() {
-    return workerCount > 0
-        && offers.stream()
-            .filter(Offer::isCurrent)
-            .allMatch(offer -> offer.getWorker().isStalled());
+    return !offers.isEmpty() && offers.stream().allMatch(offer -> offer.getWorker().isStalled());
   }
 
   /** Returns -1 if there is no such offer. An index changes when an earlier worker leaves. */
@@ -121,7 +128,7 @@ public final class FunctionState {
    * longer delay. If many facts fail on all workers, the workers are probably not the cause.
    */
   public boolean shouldTryNextWorker(int attemptCount) {
-    return attemptCount < workerCount
+    return attemptCount < offers.size()
         && (failedCount <= MAX_FAILED_COUNT_TO_TRY_ALL || hasHealthyOffer());
   }
 
@@ -172,7 +179,12 @@ public final class FunctionState {
     staleCount += delta;
     if (staleCount == 0) {
       recentSampleCount = 0;
+      wasUsed = true;
     }
+  }
+
+  public int getFailedCount() {
+    return failedCount;
   }
 
   public void addFailedCount(int delta) {
@@ -181,14 +193,5 @@ public final class FunctionState {
 
   boolean isUnused() {
     return staleCount == 0 && offers.isEmpty();
-  }
-
-  public FunctionStatus.Builder describeStatus() {
-    return FunctionStatus.newBuilder()
-        .setFunction(name)
-        .setVersion(version)
-        .setStaleCount(staleCount)
-        .setFailedCount(failedCount)
-        .setWorkerCount(workerCount);
   }
 }

@@ -44,17 +44,13 @@ public final class Offer {
     return WorkerSession.toNanos(announcement.getTimeoutMs(), DEFAULT_TIMEOUT_MILLIS);
   }
 
-  boolean isCurrent() {
-    return announcement.getVersion() == function.getVersion();
-  }
-
   boolean isUsable(long now) {
-    return isCurrent() && (!isEjected || now - probeNanos >= 0);
+    return !isEjected || now - probeNanos >= 0;
   }
 
   /** Whether a run here is likely to succeed if its fact can. */
   boolean isHealthy() {
-    return isCurrent() && !worker.isSilent && consecutiveFailureCount < FAILURES_BEFORE_EJECTION;
+    return !worker.isSilent && consecutiveFailureCount < FAILURES_BEFORE_EJECTION;
   }
 
   void postponeProbe(long now) {

@@ -91,10 +91,7 @@ public final class WorkerLink {
   boolean isUsable() {
     return isAdmitted
         && session.getMaxLeaseCount() > 0
-        && offers.values().stream()
-            .flatMap(List::stream)
-            .filter(Offer::isCurrent)
-            .allMatch(Offer::isHealthy);
+        && offers.values().stream().flatMap(List::stream).allMatch(Offer::isHealthy);
   }
 
   /** Whether a further lease would probably start at once. */

@@ -1,10 +1,9 @@
 package dev.factd.core.repair.worker;
 
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.Lease;
-import dev.factd.protocol.Limits;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,46 +24,29 @@ public final class WorkerPool {
   private final IntSupplier shardCount;
   private final Consumer<FunctionState> onFunctionChange;
   private final Map<WorkerSession, WorkerLink> links = new LinkedHashMap<>();
-  // By name: a worker of another function with the same hash must not get a fact.
-  private final Map<String, FunctionState> functions = new LinkedHashMap<>();
+  private final FunctionTable functions;
   // Has every worker with room for a lease, in the order of their turns, and may have others.
   private final SequencedSet<WorkerLink> candidates = new LinkedHashSet<>();
   private final List<WorkerLink> linksWithUnsentLeases = new ArrayList<>();
   private final WorkerAffinity affinity;
   private long roundTripNanos;
 
-  /** {@code onFunctionChange} is called after a function's version or workers have changed. */
+  /** {@code onFunctionChange} is called after the workers of a function's version have changed. */
   public WorkerPool(
       LeaderTerm term, IntSupplier shardCount, Consumer<FunctionState> onFunctionChange) {
     this.term = term;
     this.shardCount = shardCount;
     this.onFunctionChange = onFunctionChange;
+    functions = new FunctionTable(term.evidence(), term.loop().getNanoTime());
     affinity = new WorkerAffinity(term.shard(), links.values(), candidates::add);
   }
 
-  public Collection<FunctionState> getFunctions() {
-    return functions.values();
+  public FunctionTable getFunctions() {
+    return functions;
   }
 
-  public FunctionState getFunction(String name) {
-    FunctionState function = functions.get(name);
-    if (function == null) {
-      function = new FunctionState(name);
-      functions.put(name, function);
-      refreshFunction(function);
-    }
-    return function;
-  }
-
-  /** Whether the limit leaves room for those of {@code names} that are new. */
-  public boolean hasRoomForFunctions(List<String> names) {
-    long newCount = names.stream().filter(name -> !functions.containsKey(name)).count();
-    return newCount == 0 || functions.size() + newCount <= Limits.MAX_FUNCTION_COUNT;
-  }
-
-  /** Reads the function's version again, and finds the workers that have it. */
-  public void refreshFunction(FunctionState function) {
-    function.refresh(term.evidence());
+  private void refreshFunction(FunctionState function) {
+    function.refreshWorkers();
     onFunctionChange.accept(function);
   }
 
@@ -78,7 +60,9 @@ public final class WorkerPool {
     links.put(session, link);
     affinity.onWorkersChange();
     for (int index = 0; index < session.hello.getFunctionsCount(); index++) {
-      FunctionState function = getFunction(session.hello.getFunctions(index).getFunction());
+      FunctionOffer announcement = session.hello.getFunctions(index);
+      FunctionState function =
+          functions.getFunction(announcement.getFunction(), announcement.getVersion());
       Offer offer = new Offer(link, function, index);
       link.offers.computeIfAbsent(function, _ -> new ArrayList<>(1)).add(offer);
       function.offers.add(offer);
@@ -178,7 +162,7 @@ public final class WorkerPool {
     for (int count = 0; count < offers.size(); count++) {
       Offer offer = offers.get((startIndex + count) % offers.size());
       if (!offer.equals(failed)
-          && (ignoresEjection ? offer.isCurrent() : offer.isUsable(now))
+          && (ignoresEjection || offer.isUsable(now))
           && offer.getWorker().hasRoom(shardCount.getAsInt(), 2)
           && offer.getSession().sink.hasRoom()) {
         if (offer.isHealthy()) {
@@ -234,12 +218,10 @@ public final class WorkerPool {
     linksWithUnsentLeases.clear();
   }
 
-  /** Applies heartbeats and, near the limit, forgets the functions that nothing uses. */
+  /** Applies heartbeats, and forgets the functions that nothing uses. */
   public void tick(long now) {
     links.keySet().forEach(session -> refreshWorker(session, now));
     affinity.tick(shardCount.getAsInt());
-    if (functions.size() > Limits.MAX_FUNCTION_COUNT / 2) {
-      functions.values().removeIf(FunctionState::isUnused);
-    }
+    functions.removeUnusedFunctions(now);
   }
 }

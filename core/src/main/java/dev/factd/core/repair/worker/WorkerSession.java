@@ -2,6 +2,7 @@ package dev.factd.core.repair.worker;
 
 import dev.factd.core.api.Session;
 import dev.factd.core.table.KeyHash;
+import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.Input;
 import dev.factd.protocol.LeaseBatch;
 import dev.factd.protocol.Outcome;
@@ -10,6 +11,7 @@ import dev.factd.protocol.ReadResponse;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
+import dev.factd.protocol.WorkerInfo;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -136,5 +138,18 @@ public final class WorkerSession {
     // lastMessageNanos is read first, because recordMessage writes it last.
     return (now - lastMessageNanos >= leaseNanos && now - grantedNanos >= leaseNanos)
         || expiredThroughNanos - grantedNanos >= 0;
+  }
+
+  public WorkerInfo.Builder describeWorker() {
+    WorkerInfo.Builder worker =
+        WorkerInfo.newBuilder()
+            .setName(hello.getWorkerName())
+            .setId(hello.getWorkerId())
+            .setSlotCount(getSlotCount())
+            .setLeaseCount(heldLeaseCount);
+    for (FunctionOffer offer : hello.getFunctionsList()) {
+      worker.addFunctionsBuilder().setFunction(offer.getFunction()).setVersion(offer.getVersion());
+    }
+    return worker;
   }
 }
