@@ -29,6 +29,7 @@ import dev.factd.cli.facts.ListCommand;
 import dev.factd.cli.facts.LookupCommand;
 import dev.factd.cli.facts.RedefineCommand;
 import dev.factd.cli.facts.WaitCommand;
+import dev.factd.cli.facts.WorkerCommand;
 import dev.factd.cli.notices.SubscriptionCommand;
 import dev.factd.cli.notices.WatchCommand;
 import dev.factd.cli.status.StatusCommand;
@@ -66,6 +67,7 @@ import picocli.CommandLine.Command;
       WatchCommand.class,
       SubscriptionCommand.class,
       FunctionCommand.class,
+      WorkerCommand.class,
       HoldCommand.class,
       ImportCommand.class,
       ExportCommand.class,

@@ -1,6 +1,7 @@
 package dev.factd.cli.common;
 
 import dev.factd.client.FactdClient;
+import dev.factd.client.FactdException;
 import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.WaitForRepairsRequest;
 import java.time.Duration;
@@ -32,6 +33,23 @@ public final class RepairWait {
       }
       printer.accept(
           "waiting for revision " + request.getRevision() + ": " + formatCounts(progress));
+    }
+  }
+
+  /**
+   * Like {@link #waitForRepairs}, for the command's own write. No error hides that it was applied.
+   */
+  public RepairProgress waitForWrite(
+      FactdClient client, WaitForRepairsRequest request, Consumer<String> printer) {
+    try {
+      return waitForRepairs(client, request, printer);
+    } catch (FactdException e) {
+      throw new CommandException(
+          ExitStatus.NOT_VALID,
+          "The write was applied at revision "
+              + request.getRevision()
+              + ", but the wait for its repairs failed: "
+              + e.getMessage());
     }
   }
 

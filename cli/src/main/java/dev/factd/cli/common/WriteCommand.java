@@ -1,7 +1,6 @@
 package dev.factd.cli.common;
 
 import dev.factd.client.FactdClient;
-import dev.factd.client.FactdException;
 import dev.factd.client.PermanentException;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
@@ -52,8 +51,17 @@ public abstract class WriteCommand extends ClientCommand {
     return "";
   }
 
+  protected String formatResponse(WriteResponse response) {
+    return "version " + response.getVersion();
+  }
+
+  /** Whether the user gave an option that applies only to one atomic write. */
+  protected final boolean hasWriteOptions() {
+    return !conditions.isEmpty() || maxHold != null || isWaiting;
+  }
+
   @Override
-  protected final int execute(FactdClient client) throws IOException {
+  protected int execute(FactdClient client) throws IOException {
     WriteRequest.Builder request = WriteRequest.newBuilder().addAllChanges(createChanges());
     conditions.forEach(condition -> request.addConditions(parseCondition(condition)));
     if (maxHold != null) {
@@ -68,9 +76,7 @@ public abstract class WriteCommand extends ClientCommand {
               .formatted(condition.getKey(), condition.getVersion(), response.getRevision()));
     }
     String text =
-        response.getIsOverwritten()
-            ? "overwritten by a later write"
-            : "version " + response.getVersion();
+        response.getIsOverwritten() ? "overwritten by a later write" : formatResponse(response);
     Map<String, Object> object = new LinkedHashMap<>();
     object.put("revision", response.getRevision());
     object.put("version", response.getVersion());
@@ -107,16 +113,7 @@ public abstract class WriteCommand extends ClientCommand {
                 .addKeysBuilder()
                 .setKind(ChangeKeys.getKind(change))
                 .setKey(ChangeKeys.getKey(change)));
-    try {
-      return wait.waitForRepairs(client, request.build(), this::printDiagnostic);
-    } catch (FactdException e) {
-      throw new CommandException(
-          ExitStatus.NOT_VALID,
-          "The write was applied at revision "
-              + revision
-              + ", but the wait for its repairs failed: "
-              + e.getMessage());
-    }
+    return wait.waitForWrite(client, request.build(), this::printDiagnostic);
   }
 
   private static Condition parseCondition(String text) {

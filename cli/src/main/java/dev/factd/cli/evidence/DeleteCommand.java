@@ -1,20 +1,98 @@
 package dev.factd.cli.evidence;
 
+import com.google.common.collect.Iterators;
+import dev.factd.cli.common.CommandException;
+import dev.factd.cli.common.ExitStatus;
+import dev.factd.cli.common.Text;
 import dev.factd.cli.common.WriteCommand;
+import dev.factd.client.FactdClient;
+import dev.factd.client.FactdException;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.WriteRequest;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "delete", description = "Delete evidence records or facts, atomically.")
+@Command(name = "delete", description = "Delete evidence records or facts.")
 public final class DeleteCommand extends WriteCommand {
-  @Parameters(arity = "1..*", paramLabel = "KEY", description = "The keys to delete.")
+  // With the longest keys, a batch is half of a request's limit.
+  private static final int BATCH_SIZE = 4096;
+
+  @Parameters(arity = "0..*", paramLabel = "KEY", description = "The keys to delete, atomically.")
   private List<String> keys = new ArrayList<>();
 
   @Option(names = "--fact", description = "The keys name facts, not evidence records.")
   private boolean isFact;
+
+  @Option(
+      names = "--prefix",
+      paramLabel = "PREFIX",
+      description = "Delete every key with this prefix, in batches, which is not atomic.")
+  private @Nullable String prefix;
+
+  @Option(names = "--dry-run", description = "With --prefix: count the keys, and delete none.")
+  private boolean isDryRun;
+
+  @Override
+  protected int execute(FactdClient client) throws IOException {
+    if ((prefix == null) == keys.isEmpty()) {
+      throw CommandException.createInvalidInput("Give either keys or --prefix");
+    }
+    if (prefix == null && isDryRun) {
+      throw CommandException.createInvalidInput("--dry-run requires --prefix");
+    }
+    return prefix == null ? super.execute(client) : deletePrefix(client, prefix);
+  }
+
+  private int deletePrefix(FactdClient client, String keyPrefix) {
+    // An unset shell variable must not delete everything.
+    if (keyPrefix.isEmpty()) {
+      throw CommandException.createInvalidInput("--prefix must not be empty");
+    }
+    if (hasWriteOptions()) {
+      throw CommandException.createInvalidInput("--prefix excludes --if, --max-hold and --wait");
+    }
+    Iterator<String> matches =
+        isFact
+            ? Iterators.transform(
+                client.scanFacts(keyPrefix), fact -> fact.getDefinition().getKey())
+            : Iterators.transform(client.scanEvidence(keyPrefix), EvidenceRecord::getKey);
+    long count = isDryRun ? Iterators.size(matches) : deleteKeys(client, matches);
+    printResult(
+        (isDryRun ? "would delete " : "deleted ")
+            + Text.formatCount(count)
+            + (isFact ? " facts" : " records"),
+        () -> Map.of(isDryRun ? "matching_count" : "deleted_count", count));
+    return ExitStatus.OK;
+  }
+
+  private long deleteKeys(FactdClient client, Iterator<String> matches) {
+    long count = 0;
+    try {
+      for (Iterator<List<String>> batches = Iterators.partition(matches, BATCH_SIZE);
+          batches.hasNext(); ) {
+        List<Change> deletes = batches.next().stream().map(this::createDelete).toList();
+        client.write(WriteRequest.newBuilder().addAllChanges(deletes).build());
+        count += deletes.size();
+      }
+    } catch (FactdException e) {
+      if (count == 0) {
+        throw e;
+      }
+      throw new CommandException(
+          ExitStatus.OUTCOME_UNKNOWN,
+          "At least %s keys were deleted; repeat the command for the rest: %s"
+              .formatted(Text.formatCount(count), e.getMessage()));
+    }
+    return count;
+  }
 
   @Override
   protected List<Change> createChanges() {

@@ -1,9 +1,11 @@
 package dev.factd.cli.facts;
 
 import dev.factd.cli.common.CommandException;
+import dev.factd.cli.common.Text;
 import dev.factd.cli.common.WriteCommand;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.FunctionVersion;
+import dev.factd.protocol.WriteResponse;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -11,12 +13,21 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "function",
-    description = "Manage function versions.",
-    subcommands = FunctionCommand.SetVersionCommand.class)
+    description = "List functions, and deploy their versions.",
+    subcommands = {
+      FunctionListCommand.class,
+      RolloutCommands.StartCommand.class,
+      RolloutCommands.StatusCommand.class,
+      RolloutCommands.PauseCommand.class,
+      RolloutCommands.ResumeCommand.class,
+      RolloutCommands.AbortCommand.class,
+      FunctionCommand.SetVersionCommand.class
+    })
 public final class FunctionCommand {
   @Command(
       name = "set-version",
-      description = "Make the function's facts stale. Only workers with this version repair them.")
+      description =
+          "Make all facts of the function stale at once. Only workers with this version repair them.")
   static final class SetVersionCommand extends WriteCommand {
     @Parameters(index = "0", paramLabel = "FUNCTION", description = "The name of the function.")
     private String function = "";
@@ -30,6 +41,12 @@ public final class FunctionCommand {
     @Override
     protected String getPreconditionHint() {
       return ". Start such a worker first, or pass --force.";
+    }
+
+    @Override
+    protected String formatResponse(WriteResponse response) {
+      return "%s has version %s since revision %s"
+          .formatted(Text.escapeControls(function), version, response.getRevision());
     }
 
     @Override
