@@ -1,5 +1,9 @@
 package dev.factd.bench.graph;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.factd.bench.workload.Event;
 import dev.factd.bench.workload.Workload;
 import dev.factd.checker.Oracle;
 import dev.factd.protocol.InputKey;
@@ -11,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * A workload's dependency graph, computed on demand from the seed, with no state per key. Facts and
@@ -24,6 +29,8 @@ public final class Graph implements Oracle {
   private static final Workload.Selector PEAK_SELECTOR =
       new Workload.Selector(Workload.Selector.Kind.ZIPF, 0.99);
 
+  private static final int ROLLOUT_BUCKET_BITS = 10;
+
   private final long seed;
   private final Map<String, Family> familiesByName = new HashMap<>();
   private final Family[] evidenceFamilies;
@@ -33,9 +40,15 @@ public final class Graph implements Oracle {
   private final int recordCount;
   private final boolean hasDefinitionChanges;
 
+  // Without a rollout, a function needs one version, and no evaluation has to hash its key.
+  private final int bucketCount;
+
   public Graph(Workload workload) {
     seed = workload.seed();
     hasDefinitionChanges = workload.isVerification();
+    boolean hasRollout =
+        workload.events().stream().anyMatch(Event.RolloutFunction.class::isInstance);
+    bucketCount = hasRollout ? 1 << ROLLOUT_BUCKET_BITS : 1;
     List<Family> evidence = new ArrayList<>();
     workload
         .evidence()
@@ -49,7 +62,8 @@ public final class Graph implements Oracle {
     recordCount = evidence.stream().mapToInt(Family::count).sum();
     functions = new FactFunctionModel[facts.size()];
     probeFamily =
-        new Family("bench.probe", false, recordCount + functions.length, 1, Long.BYTES, 0);
+        new Family(
+            "bench.probe", false, recordCount + functions.length * bucketCount, 1, Long.BYTES, 0);
     for (int index = 0; index < functions.length; index++) {
       Family family = facts.get(index);
       functions[index] =
@@ -159,9 +173,19 @@ public final class Graph implements Oracle {
     return recordCount;
   }
 
-  /** Returns the evidence id that models the version of a family's function. */
-  public int getFunctionVersionId(Family family) {
-    return recordCount + findFamilyIndex(factFamilies, family.firstId());
+  /** Returns the evidence ids that model the versions of a family's function, by bucket. */
+  public List<Integer> listFunctionVersionIds(Family family) {
+    int firstId = recordCount + findFamilyIndex(factFamilies, family.firstId()) * bucketCount;
+    return IntStream.range(firstId, firstId + bucketCount).boxed().toList();
+  }
+
+  private int getBucket(int fact) {
+    if (bucketCount == 1) {
+      return 0;
+    }
+    long hash =
+        Hashing.farmHashFingerprint64().hashBytes(getFactKey(fact).getBytes(UTF_8)).asLong();
+    return (int) (hash >>> (Long.SIZE - ROLLOUT_BUCKET_BITS));
   }
 
   /** Returns the id of a record that no fact reads, and that the initial load omits. */
@@ -192,7 +216,7 @@ public final class Graph implements Oracle {
   @Override
   public long computeDigest(int fact, Inputs inputs) {
     int functionIndex = findFamilyIndex(factFamilies, fact);
-    inputs.readEvidence(recordCount + functionIndex);
+    inputs.readEvidence(recordCount + functionIndex * bucketCount + getBucket(fact));
     long parameter = 0;
     if (hasDefinitionChanges) {
       inputs.readEvidence(getInvalidationId(fact));
@@ -236,7 +260,7 @@ public final class Graph implements Oracle {
     }
     return isRecord(evidence)
         ? getEvidenceFamily(evidence).getKey(evidence)
-        : "function " + factFamilies[evidence - recordCount].name();
+        : "function " + factFamilies[(evidence - recordCount) / bucketCount].name();
   }
 
   private void addFamily(

@@ -8,6 +8,7 @@ import dev.factd.bench.graph.Graph;
 import dev.factd.bench.sample.AttemptSample;
 import dev.factd.bench.sample.SampleWriter;
 import dev.factd.bench.timing.Sleeps;
+import dev.factd.bench.workload.Event.RolloutFunction;
 import dev.factd.bench.workload.Workload;
 import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.AttemptOutcome;
@@ -121,13 +122,23 @@ final class WorkerHandler implements RoleHandler {
     }
     for (FactFunctionModel function : graph.getFunctions()) {
       String name = function.getFamily().name();
-      builder.register(
-          name, functionVersions.getOrDefault(name, 1), fact -> computeValue(function, fact));
+      int version = functionVersions.getOrDefault(name, 1);
+      for (long offset = countRollouts(name); offset >= 0; offset--) {
+        builder.register(name, version + (int) offset, fact -> computeValue(function, fact));
+      }
     }
     builder.register(Workload.TRANSIENT_FUNCTION, 1, this::computeTransientValue);
     Worker started = builder.start();
     RoleContext.exitOnFailure(started.getTermination());
     return started;
+  }
+
+  /** The workers register the versions of rollouts in advance, so none of them has to restart. */
+  private long countRollouts(String function) {
+    return context.configuration().workload().events().stream()
+        .filter(
+            event -> event instanceof RolloutFunction rollout && rollout.facts().equals(function))
+        .count();
   }
 
   private void throwIfBroken() {

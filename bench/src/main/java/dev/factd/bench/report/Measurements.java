@@ -35,6 +35,9 @@ public final class Measurements {
       boolean hasRejoined,
       long rejoinNanos) {}
 
+  /** A rollout from its start until it was complete. Faults paused it {@code pauseCount} times. */
+  public record Rollout(Event.RolloutFunction event, Interval interval, int pauseCount) {}
+
   /** A participant was paused or not running. */
   public record Outage(int index, Interval interval) {}
 
@@ -50,6 +53,7 @@ public final class Measurements {
   /** The writes of each storm and churn, by index in the workload's events. */
   public final Map<Integer, List<Write>> writesByEvent = new ConcurrentHashMap<>();
 
+  public final Queue<Rollout> rollouts = new ConcurrentLinkedQueue<>();
   public final Queue<NodeFault> nodeFaults = new ConcurrentLinkedQueue<>();
   public final Queue<Outage> workerPauses = new ConcurrentLinkedQueue<>();
   public final Queue<Outage> subscriberOutages = new ConcurrentLinkedQueue<>();

@@ -77,6 +77,13 @@ public final class Summary {
           "churn @{at_s}: ack p99 {ack_p99_ms}, max stale {max_stale_ms}, recovery {recovery_ms},"
               + " hit p99 {waiting_lookups/stale_hit_p99_ms} ms, wasted {wasted_compute_fraction}");
     }
+    for (JsonNode rollout : report.path("rollouts")) {
+      appendLine(
+          rollout,
+          "rollout of {facts} @{at_s}: {duration_ms} ms = {duration_ratio}x floor {floor_ms}, valid"
+              + " {lookups/valid_fraction}, waiting valid {waiting_lookups/valid_fraction}, max"
+              + " {waiting_lookups/max_ms} ms");
+    }
     for (JsonNode fault : report.path("faults")) {
       appendLine(
           fault,

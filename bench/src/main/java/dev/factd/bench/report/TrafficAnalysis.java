@@ -2,6 +2,8 @@ package dev.factd.bench.report;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.factd.bench.graph.FactFunctionModel;
+import dev.factd.bench.graph.Family;
 import dev.factd.bench.sample.AttemptSample;
 import dev.factd.bench.sample.LookupSample;
 import dev.factd.bench.timing.Interval;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Computes the figures of an open-loop run from its samples, on all cores. */
 public final class TrafficAnalysis {
@@ -34,6 +37,8 @@ public final class TrafficAnalysis {
     recording.putLookups(report, window, _ -> true);
     report.set("writes", new WriteAnalysis(recording).computeFigures());
     putEvents(report.putArray("storms"), report.putArray("churns"));
+    ArrayNode rollouts = report.putArray("rollouts");
+    measurements.rollouts.forEach(rollout -> putRollout(rollouts.addObject(), rollout));
     ArrayNode faults = report.putArray("faults");
     measurements.nodeFaults.stream()
         .sorted(Comparator.comparingLong(fault -> fault.interval().startNanos()))
@@ -65,6 +70,27 @@ public final class TrafficAnalysis {
         StormAnalysis.putFigures(figures, recording, writes.getFirst());
       }
     }
+  }
+
+  /** A new version computes the same values, so the dependents need no worker. */
+  private void putRollout(ObjectNode figures, Measurements.Rollout rollout) {
+    Family family = run.getGraph().getFamily(rollout.event().facts());
+    FactFunctionModel function = run.getGraph().getFunction(family.firstId());
+    double floorNanos =
+        IntStream.range(family.firstId(), family.getEndId())
+                .parallel()
+                .mapToDouble(function::computeSleepNanos)
+                .sum()
+            / run.getWorkload().workers().computeTotalSlots();
+    double durationNanos = (double) rollout.interval().getNanos();
+    figures
+        .put("at_s", rollout.event().atSeconds())
+        .put("facts", family.name())
+        .put("duration_ms", Figures.toMillis(durationNanos))
+        .put("floor_ms", Figures.toMillis(floorNanos))
+        .put("duration_ratio", Figures.divide(durationNanos, floorNanos))
+        .put("pause_count", rollout.pauseCount());
+    recording.putLookups(figures, rollout.interval(), _ -> true);
   }
 
   private void putCommits(ObjectNode commits) {

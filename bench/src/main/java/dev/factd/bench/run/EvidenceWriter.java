@@ -74,7 +74,7 @@ public final class EvidenceWriter implements AutoCloseable {
         .addChangesBuilder()
         .setSetFunctionVersion(
             FunctionVersion.newBuilder().setFunction(family.name()).setVersion(version));
-    List<Integer> records = List.of(graph.getFunctionVersionId(family));
+    List<Integer> records = graph.listFunctionVersionIds(family);
     return sendWrite(client, request.build(), records, version, _ -> version, System.nanoTime());
   }
 

@@ -231,6 +231,7 @@ final class Scenario {
                   slow.slowdown(),
                   toDuration(slow.durationSeconds()));
       case Event.UpgradeFunction upgrade -> upgradeFunction(graph.getFamily(upgrade.facts()));
+      case Event.RolloutFunction rollout -> rollOutFunction(rollout);
       case Event.StopSubscriber stop ->
           faults.stopSubscriber(stop.index(), toDuration(stop.durationSeconds()));
       case Event.AddNode _ -> faults.getMembership().addNode(run.getCluster().startNewNode());
@@ -352,8 +353,7 @@ final class Scenario {
 
   /** Retries a failed write, because upgraded workers get no lease until it is applied. */
   private synchronized void upgradeFunction(Family family) throws Exception {
-    int version = functionVersions.getOrDefault(family.name(), 1) + 1;
-    functionVersions.put(family.name(), version);
+    int version = takeNextVersion(family);
     run.printProgress("upgrade function %s to version %d", family.name(), version);
     EvidenceWriter writer = run.getWriter();
     Measurements.Write write = writer.setFunctionVersion(family, version).get();
@@ -363,5 +363,17 @@ final class Scenario {
     }
     writer.requireApplied(write);
     run.getParticipants().setFunctionVersion(family.name(), version);
+  }
+
+  private synchronized void rollOutFunction(Event.RolloutFunction event)
+      throws InterruptedException {
+    Family family = graph.getFamily(event.facts());
+    int version = takeNextVersion(family);
+    run.printProgress("roll out version %d of function %s", version, family.name());
+    run.getMeasurements().rollouts.add(new RolloutRecorder(run, family, version).runRollout(event));
+  }
+
+  private int takeNextVersion(Family family) {
+    return functionVersions.merge(family.name(), 2, (version, _) -> version + 1);
   }
 }

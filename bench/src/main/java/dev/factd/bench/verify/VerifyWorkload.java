@@ -104,7 +104,10 @@ final class VerifyWorkload {
     return new Input(from, count, selector, null);
   }
 
-  /** Draws one event of each type in every period of 20 s, and an upgrade in every third. */
+  /**
+   * Draws one event of each type in every period of 20 s, and an upgrade or a rollout in every
+   * third.
+   */
   private static List<Event> drawEvents(SplittableRandom random, double durationSeconds) {
     List<Event> events = new ArrayList<>();
     double workerFraction = 1.0 / WORKER_PROCESS_COUNT;
@@ -134,7 +137,10 @@ final class VerifyWorkload {
               random.nextDouble(2)));
       events.add(new Event.StopSubscriber(start + random.nextDouble(10), 0, random.nextDouble(3)));
       if (period % 3 == 1 && start + 40 < durationSeconds) {
-        events.add(new Event.UpgradeFunction(start + 19, random.nextBoolean() ? COST : QUOTE));
+        events.add(
+            random.nextBoolean()
+                ? new Event.RolloutFunction(start + 19, COST)
+                : new Event.UpgradeFunction(start + 19, random.nextBoolean() ? COST : QUOTE));
       }
     }
     return events.stream().filter(event -> event.atSeconds() < durationSeconds).toList();

@@ -77,6 +77,8 @@ public sealed interface Event {
   /** Raises the function version of a fact family and replaces the workers. */
   record UpgradeFunction(double atSeconds, String facts) implements Event {}
 
+  record RolloutFunction(double atSeconds, String facts) implements Event {}
+
   /** Adds a node to the cluster. */
   record AddNode(double atSeconds) implements Event {}
 

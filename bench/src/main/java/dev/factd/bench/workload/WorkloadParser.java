@@ -342,6 +342,10 @@ public final class WorkloadParser {
         requireEventFields(field, "facts");
         yield new Event.UpgradeFunction(at, field.get("facts").readChoice(factCounts.keySet()));
       }
+      case "rollout_function" -> {
+        requireEventFields(field, "facts");
+        yield new Event.RolloutFunction(at, field.get("facts").readChoice(factCounts.keySet()));
+      }
       case "add_node" -> {
         requireEventFields(field);
         yield new Event.AddNode(at);
