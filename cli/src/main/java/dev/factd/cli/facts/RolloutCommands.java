@@ -25,7 +25,7 @@ final class RolloutCommands {
 
   private RolloutCommands() {}
 
-  private abstract static class RolloutCommand extends ClientCommand {
+  abstract static class RolloutCommand extends ClientCommand {
     @Parameters(index = "0", paramLabel = "FUNCTION", description = "The name of the function.")
     String function = "";
 
@@ -34,7 +34,7 @@ final class RolloutCommands {
     }
   }
 
-  private abstract static class WaitingCommand extends RolloutCommand {
+  abstract static class WaitingCommand extends RolloutCommand {
     @Option(
         names = "--wait",
         description = "Wait until the rollout reaches its percentage, or stops.")
