@@ -213,12 +213,22 @@ public final class FaultInjector {
   }
 
   private boolean needsOperator(int nodeId, String recoveryDetail) {
-    if (reusedNodeIds.contains(nodeId)) {
+    // A wait beside voters that have all caught up must end by itself, or the seed stalls.
+    if (reusedNodeIds.contains(nodeId) || haveOtherRootVotersCaughtUp(nodeId)) {
       return false;
     }
     return recoveryDetail.contains("this data directory is new")
         || (recoveryDetail.contains("no current majority can admit")
             && consensus.getSavedLayout(nodeId).getAwaitsAdmission());
+  }
+
+  private boolean haveOtherRootVotersCaughtUp(int nodeId) {
+    List<Integer> voters = consensus.getCommittedMembers(SimulatedConsensus.ROOT_GROUP_ID).voters();
+    return voters.size() > 1
+        && voters.stream()
+            .filter(id -> id != nodeId)
+            .map(id -> consensus.findReplica(id, SimulatedConsensus.ROOT_GROUP_ID))
+            .allMatch(replica -> replica != null && replica.hasCaughtUp());
   }
 
   /** Starts removed nodes on empty disks. They are no members, so they count as no damaged disk. */

@@ -201,12 +201,27 @@ public final class RecoveryChecker {
             .map(grant -> grant.key)
             .filter(key -> expected.getExpectedStatus(key) == FactStatus.FACT_STATUS_VALID)
             .collect(Collectors.toSet());
-    return expected.getKeysWithoutFinalNotice().stream()
-        .filter(
-            key ->
-                leasedKeys.contains(key)
-                    || history.getNotices(key).higherKey(getVersionAtCrash(key)) != null)
+    return Stream.concat(
+            expected.getKeysWithoutFinalNotice().stream()
+                .filter(
+                    key ->
+                        leasedKeys.contains(key)
+                            || history.getNotices(key).higherKey(getVersionAtCrash(key)) != null),
+            listKeysWithoutWithdrawal(expected, subscribedNanos))
         .toList();
+  }
+
+  /** A version that was VALID during the subscription must not fail without a notice. */
+  private Stream<String> listKeysWithoutWithdrawal(FinalState expected, long subscribedNanos) {
+    return history.lookups.stream()
+        .filter(lookup -> lookup.start().timeNanos() > subscribedNanos)
+        .filter(lookup -> lookup.result().getStatus() == FactStatus.FACT_STATUS_VALID)
+        .filter(
+            lookup ->
+                history.getNotices(lookup.key()).higherKey(lookup.result().getVersion()) == null)
+        .map(History.Lookup::key)
+        .distinct()
+        .filter(key -> expected.getExpectedStatus(key) == FactStatus.FACT_STATUS_FAILED);
   }
 
   /** Checks every lookup, lease, notice and write since the recovery. */
