@@ -50,6 +50,8 @@ import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.Topology;
+import dev.factd.protocol.TrustDisksRequest;
+import dev.factd.protocol.TrustDisksResponse;
 import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.UnsubscribeResponse;
 import dev.factd.protocol.WaitForRepairsRequest;
@@ -443,6 +445,16 @@ public final class AsyncFactdClient {
         InitClusterRequest.newBuilder().setRequestId(new SecureRandom().nextLong() | 1).build();
     // A change would wait for a topology, which does not exist yet. The id makes retries safe.
     return unaryCalls.submitRead(FactdGrpc.getInitClusterMethod(), request, timeoutNanos);
+  }
+
+  /**
+   * Lets the running nodes continue without those that are down. Like {@code --trust-disk}, it
+   * loses acknowledged writes if a disk is an old copy. Returns before the groups serve.
+   */
+  public CompletableFuture<TrustDisksResponse> trustDisks() {
+    // A change would wait for a topology, which a waiting cluster may not have.
+    return unaryCalls.submitRead(
+        FactdGrpc.getTrustDisksMethod(), TrustDisksRequest.getDefaultInstance(), timeoutNanos);
   }
 
   /** Adds a node, or changes its labels. Replicas move to it in the background. */

@@ -32,6 +32,7 @@ import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.ScannedFact;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.Topology;
+import dev.factd.protocol.TrustDisksResponse;
 import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WorkerInfo;
 import dev.factd.protocol.WriteRequest;
@@ -289,6 +290,14 @@ public final class FactdClient implements AutoCloseable {
    */
   public InitClusterResponse initCluster() {
     return cluster.await(asyncClient::initCluster);
+  }
+
+  /**
+   * Lets the running nodes continue without those that are down. Like {@code --trust-disk}, it
+   * loses acknowledged writes if a disk is an old copy. Returns before the groups serve.
+   */
+  public TrustDisksResponse trustDisks() {
+    return cluster.await(asyncClient::trustDisks);
   }
 
   /** Adds a node, or changes its labels. Replicas move to it in the background. */

@@ -80,6 +80,15 @@ public interface ConsensusGroup {
    */
   default void followTakeover(Takeover takeover) {}
 
+  /**
+   * Makes a replica that has waited for other voters for a while trust its disk, as at a start with
+   * an override. The group then starts a {@link RecoveryEpoch} of at least {@code term}. The caller
+   * may repeat the call.
+   *
+   * @param isEpochRequired whether a replica that does not wait starts that epoch too
+   */
+  default void trustDisk(long term, boolean isEpochRequired) {}
+
   /** Stops the replica and keeps its data. The state machine gets no further calls. */
   void close();
 

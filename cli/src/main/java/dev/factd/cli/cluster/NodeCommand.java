@@ -35,7 +35,8 @@ import picocli.CommandLine.Parameters;
       NodeCommand.RemoveCommand.class,
       NodeCommand.ReplaceCommand.class,
       NodeCommand.ListCommand.class,
-      NodeCommand.WaitCommand.class
+      NodeCommand.WaitCommand.class,
+      TrustDisksCommand.class
     })
 public final class NodeCommand {
   /** The arguments that describe a new node. A picocli mixin. */

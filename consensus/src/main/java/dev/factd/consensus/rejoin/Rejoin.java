@@ -1,6 +1,7 @@
 package dev.factd.consensus.rejoin;
 
 import dev.factd.consensus.CommittedMembers;
+import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.RecoveryEpoch;
@@ -194,6 +195,22 @@ public final class Rejoin {
     emptyNodes.add(node);
   }
 
+  /** See {@link ConsensusGroup#trustDisk}. Returns whether this call has started to trust it. */
+  public boolean trustDiskIfWaiting(long term, boolean isEpochRequired) {
+    if (lowerBound != null && isEpochRequired) {
+      host.adoptTerm(term);
+    }
+    if (lowerBound != null || isEmpty || override.isActive() || tickCount < TRUST_TIMEOUT_TICKS) {
+      return false;
+    }
+    override = new RecoveryOverride(true, Set.of(), term);
+    recoveryTerm =
+        RecoveryEpoch.chooseTerm(term, newestState.term(), newestState.lastEntry().index());
+    host.adoptTerm(recoveryTerm);
+    tickCount = 0;
+    return true;
+  }
+
   /** Replaces the record of {@code knownMembers} with a newer one. */
   public void updateTakeover(Takeover next) {
     takeover = next;
@@ -356,7 +373,7 @@ public final class Rejoin {
   private static String describeSilentNodes(Set<Integer> nodeIds) {
     return "waiting for the log positions of nodes "
         + nodeIds
-        + ", because this disk may be out of date; start them, or see --trust-disk and --force-members";
+        + ", because this disk may be out of date; start them, or see --trust-disk and --force-members; 'factd node trust-disks' does the former without a restart";
   }
 
   /** A trusted disk from the middle of a move may list voters that have deleted their replicas. */

@@ -93,6 +93,12 @@ final class RejoinDriver implements RejoinRule, Rejoin.Host {
     rejoin.recordEmptyNode(nodeId);
   }
 
+  void trustDisk(long term, boolean isEpochRequired) {
+    if (rejoin.trustDiskIfWaiting(term, isEpochRequired)) {
+      host.listener().onWarning("trusts its disk by operator override");
+    }
+  }
+
   void updateTakeover(Takeover takeover) {
     rejoin.updateTakeover(takeover);
   }

@@ -207,6 +207,11 @@ public final class Replica implements ConsensusGroup {
   }
 
   @Override
+  public void trustDisk(long term, boolean isEpochRequired) {
+    submitInput(current -> current.rejoin.trustDisk(term, isEpochRequired));
+  }
+
+  @Override
   public void close() {
     stop(false);
   }

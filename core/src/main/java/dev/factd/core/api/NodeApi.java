@@ -30,6 +30,8 @@ import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.Topology;
+import dev.factd.protocol.TrustDisksRequest;
+import dev.factd.protocol.TrustDisksResponse;
 import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.UnsubscribeResponse;
 import dev.factd.protocol.WaitForRepairsRequest;
@@ -112,6 +114,8 @@ public interface NodeApi {
   CompletableFuture<NodeStatus> getStatus();
 
   CompletableFuture<InitClusterResponse> initCluster(InitClusterRequest request);
+
+  CompletableFuture<TrustDisksResponse> trustDisks(TrustDisksRequest request);
 
   CompletableFuture<Topology> changeMembership(ChangeMembershipRequest request);
 

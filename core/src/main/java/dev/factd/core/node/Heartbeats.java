@@ -51,6 +51,7 @@ final class Heartbeats {
             .addAllTakeoverReports(ShardTakeovers.createReports(member.getLayout(), member.shards))
             .setHealth(member.health.getReport())
             .setStableRevision(member.getEvidence().getRevision());
+    member.diskTrusts.fillHeartbeat(heartbeat);
     member.layoutExchange.fillHeartbeat(heartbeat, member.getLayout());
     addLeadership(heartbeat, member.root.getLeadership(), false);
     boolean isBacklogFull =
@@ -93,6 +94,7 @@ final class Heartbeats {
     member.memory.reports.recordReport(originId, heartbeat.getMemory(), heartbeat.getIsReady());
     member.directory.recordHeartbeat(originId, heartbeat);
     failureDetector.recordHeartbeat(originId, heartbeat);
+    member.diskTrusts.recordHeartbeat(heartbeat);
     member.root.learnStableRevision(heartbeat.getStableRevision());
   }
 

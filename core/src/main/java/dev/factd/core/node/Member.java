@@ -65,6 +65,7 @@ final class Member implements ShardHost, RootListener {
   final HealthMonitor health;
   final LayoutExchange layoutExchange;
   final ReplicaManager replicas;
+  final DiskTrusts diskTrusts;
   private final RolloutDriver rollouts;
   private final NodeConfig config;
   private final Environment environment;
@@ -114,7 +115,12 @@ final class Member implements ShardHost, RootListener {
     this.heartbeats = new Heartbeats(this, router, failureDetector, random.nextLong());
     this.health = new HealthMonitor(this, environment, router);
     this.voterStatus =
-        new VoterStatus(config.nodeId(), directory, shard -> getLocalStore(shard) != null);
+        new VoterStatus(
+            config.nodeId(),
+            directory,
+            shard -> getLocalStore(shard) != null,
+            id -> failureDetector.getHealth(id).isSilent());
+    this.diskTrusts = new DiskTrusts(this);
     this.controller = new LayoutController(root, directory, failureDetector, memory.reports);
     this.replicas =
         new ReplicaManager(this, environment, shards, directory, this::getLayout, random);
@@ -184,7 +190,10 @@ final class Member implements ShardHost, RootListener {
             && layout.getVotersList().stream().anyMatch(failureDetector::isResponsive));
   }
 
-  /** A ready node votes in all its groups, so the cluster tolerates the failure of another. */
+  /**
+   * A ready node votes in all its groups that can serve, so the cluster tolerates the failure of
+   * another.
+   */
   boolean isReady() {
     return isServing() && !isStopping && voterStatus.isConfirmed(loop.getNanoTime());
   }
@@ -227,6 +236,7 @@ final class Member implements ShardHost, RootListener {
       root.selectRelay(config.nodeId(), environment.getRelayFanout());
       heartbeats.sendPeriodicHeartbeat();
       controller.tick();
+      diskTrusts.tick();
       replicas.advanceMoves(failureDetector.createDemotionPolicy(layout));
     }
     if (++tickCount % TICKS_PER_BALANCING == 0) {

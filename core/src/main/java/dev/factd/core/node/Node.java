@@ -51,6 +51,8 @@ import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.Topology;
+import dev.factd.protocol.TrustDisksRequest;
+import dev.factd.protocol.TrustDisksResponse;
 import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.UnsubscribeResponse;
 import dev.factd.protocol.WaitForRepairsRequest;
@@ -350,6 +352,13 @@ public final class Node implements NodeApi {
             CompletableFuture.supplyAsync(
                 () -> member.layoutExchange.founding.acceptRequest(request, member.getLayout()),
                 member.loop));
+  }
+
+  @Override
+  public CompletableFuture<TrustDisksResponse> trustDisks(TrustDisksRequest request) {
+    return admit(
+        request,
+        () -> CompletableFuture.supplyAsync(member.diskTrusts::acceptRequest, member.loop));
   }
 
   @Override

@@ -23,6 +23,7 @@ final class VoterStatus {
   private final int nodeId;
   private final LeaderDirectory directory;
   private final IntPredicate hasCaughtUp;
+  private final IntPredicate isSilent;
   private boolean hasServed;
   private long lastServingNanos;
   private long earliestConfirmationNanos;
@@ -30,8 +31,12 @@ final class VoterStatus {
   /** Whether all leaders have named this node as a voter since its start or last absence. */
   private boolean isConfirmed;
 
-  /** {@code hasCaughtUp} tests this node's replica of a shard. */
-  VoterStatus(int nodeId, LeaderDirectory directory, IntPredicate hasCaughtUp) {
+  /**
+   * {@code hasCaughtUp} tests this node's replica of a shard, and {@code isSilent} another node.
+   */
+  VoterStatus(
+      int nodeId, LeaderDirectory directory, IntPredicate hasCaughtUp, IntPredicate isSilent) {
+    this.isSilent = isSilent;
     this.nodeId = nodeId;
     this.directory = directory;
     this.hasCaughtUp = hasCaughtUp;
@@ -54,11 +59,18 @@ final class VoterStatus {
 
   private boolean isVoterInEveryGroup(ClusterLayout layout) {
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
-      if (!isShardReady(layout, shard)) {
+      if (!isShardReady(layout, shard) && !isWaitingForSilentNode(layout, shard)) {
         return false;
       }
     }
     return !layout.getVotersList().contains(nodeId) || isVoter(LeaderDirectory.ROOT_GROUP);
+  }
+
+  /** Such a shard is down wherever a client asks, so it must not take the others out of service. */
+  private boolean isWaitingForSilentNode(ClusterLayout layout, int shard) {
+    return directory.getLeadership(LeaderDirectory.getGroupId(shard)) == null
+        && Layouts.listHosts(layout.getShards(shard)).stream()
+            .anyMatch(id -> !Layouts.isFormerNode(layout, id) && isSilent.test(id));
   }
 
   /**

@@ -44,6 +44,8 @@ import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.Topology;
+import dev.factd.protocol.TrustDisksRequest;
+import dev.factd.protocol.TrustDisksResponse;
 import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.UnsubscribeResponse;
 import dev.factd.protocol.WaitForRepairsRequest;
@@ -167,6 +169,11 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   public void initCluster(
       InitClusterRequest request, StreamObserver<InitClusterResponse> observer) {
     sendResult(node.initCluster(request), observer);
+  }
+
+  @Override
+  public void trustDisks(TrustDisksRequest request, StreamObserver<TrustDisksResponse> observer) {
+    sendResult(node.trustDisks(request), observer);
   }
 
   @Override

@@ -248,6 +248,11 @@ public final class Replica implements ConsensusGroup, ReplicaListener, ReplicaLo
   }
 
   @Override
+  public void trustDisk(long term, boolean isEpochRequired) {
+    replica.trustDisk(term, isEpochRequired);
+  }
+
+  @Override
   public void close() {
     if (!replica.isStopped()) {
       replica.close();

@@ -55,6 +55,8 @@ import dev.factd.protocol.Slots;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscribeResponse;
 import dev.factd.protocol.Topology;
+import dev.factd.protocol.TrustDisksRequest;
+import dev.factd.protocol.TrustDisksResponse;
 import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.UnsubscribeResponse;
 import dev.factd.protocol.WaitForRepairsRequest;
@@ -440,6 +442,11 @@ public final class RecordingNode implements NodeApi {
   @Override
   public CompletableFuture<InitClusterResponse> initCluster(InitClusterRequest request) {
     return node.initCluster(request);
+  }
+
+  @Override
+  public CompletableFuture<TrustDisksResponse> trustDisks(TrustDisksRequest request) {
+    return node.trustDisks(request);
   }
 
   @Override

@@ -3,12 +3,10 @@ package dev.factd.simulation.scenario;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.factd.core.api.NodeConfig;
 import dev.factd.core.placement.TakeoverPlanner;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.Topology;
-import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.consensus.SimulatedConsensus;
@@ -28,21 +26,7 @@ class TakeoverTest {
       TestCluster context, int shard, int partnerId, int failedId, int survivorId)
       implements AutoCloseable {
     static Fixture start(long seed) {
-      TestCluster context =
-          new TestCluster(
-              seed,
-              new ClusterSettings(
-                  NODE_COUNT,
-                  0,
-                  3,
-                  3,
-                  1,
-                  NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
-                  NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
-                  NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
-                  0,
-                  TestCluster.RAFT_SETTINGS));
-      IntStream.range(0, NODE_COUNT).forEach(context::waitUntilReady);
+      TestCluster context = TestCluster.startReadyNodes(seed, NODE_COUNT, 3);
       Topology topology = context.getStatus(0).getTopology();
       int shard =
           IntStream.range(0, 3)
@@ -180,6 +164,7 @@ class TakeoverTest {
       fixture.replaceFailedVoter();
       fixture.context.waitUntil(
           () -> fixture.getSurvivor().getMembership().listAllVoters().contains(fixture.partnerId));
+      assertThat(fixture.getSurvivor().getMembership().members().learners()).isEmpty();
       fixture.context.network.dropMessages(matchNode(fixture.survivorId, Network.PEER_CHANNEL));
       fixture.context.waitUntil(() -> fixture.listVoters().contains(fixture.partnerId));
       fixture.context.runFor(100);

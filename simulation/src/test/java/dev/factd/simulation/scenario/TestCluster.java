@@ -131,6 +131,13 @@ final class TestCluster implements AutoCloseable {
     return startNodes(seed, nodeCount, 1, 0, nodeCount);
   }
 
+  /** Starts nodes with three replicas of each shard, and waits until all are ready. */
+  static TestCluster startReadyNodes(long seed, int nodeCount, int shardCount) {
+    TestCluster context = startNodes(seed, nodeCount, 3, 0, shardCount);
+    IntStream.range(0, nodeCount).forEach(context::waitUntilReady);
+    return context;
+  }
+
   private static TestCluster startNodes(
       long seed, int nodeCount, int replicaCount, int spareNodeCount, int shardCount) {
     return new TestCluster(

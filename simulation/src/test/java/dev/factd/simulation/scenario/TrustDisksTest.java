@@ -1,0 +1,187 @@
+package dev.factd.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.factd.core.root.LeaderDirectory;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.Topology;
+import dev.factd.protocol.TrustDisksRequest;
+import dev.factd.protocol.TrustDisksResponse;
+import dev.factd.simulation.consensus.Disk;
+import dev.factd.simulation.model.Key;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All nodes lose their power, and one does not return. */
+class TrustDisksTest {
+  private static final int NODE_COUNT = 9;
+  private static final int SHARD_COUNT = 3;
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void oneRequestEndsEveryWait(long seed, boolean isRootVoterLost) {
+    TestCluster context = TestCluster.startReadyNodes(seed, NODE_COUNT, SHARD_COUNT);
+    List<String> keys = commitFactInEachShard(context);
+    int lostId = findLostId(context, isRootVoterLost);
+    List<Integer> runningIds = restartAllNodesBut(context, lostId);
+    context.runFor(10_000);
+
+    TrustDisksResponse response = trustDisks(context, runningIds.getLast());
+
+    assertThat(response.getMissingNodesList()).containsExactly(lostId);
+    assertThat(response.getTrustedNodesList()).containsExactlyElementsOf(runningIds);
+    context.runFor(15_000);
+    for (String key : keys) {
+      LookupResult result = context.lookupFact(runningIds.getFirst(), key);
+      assertThat(result.getStatus()).isEqualTo(FactStatus.FACT_STATUS_VALID);
+    }
+    context.cluster.startNode(lostId);
+    IntStream.range(0, NODE_COUNT).forEach(context::waitUntilReady);
+  }
+
+  @SeededTest
+  void otherShardsServeAndAllRunningNodesAreReadyDuringTheWait(long seed) {
+    try (TestCluster context = TestCluster.startReadyNodes(seed, NODE_COUNT, SHARD_COUNT)) {
+      List<String> keys = commitFactInEachShard(context);
+      int lostId = findLostId(context, false);
+      int waitingShard = findShard(context, lostId);
+
+      List<Integer> runningIds = restartAllNodesBut(context, lostId);
+      context.runFor(10_000);
+
+      for (int nodeId : runningIds) {
+        assertThat(context.getStatus(nodeId).getIsReady()).isTrue();
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+          assertThat(context.lookupFact(nodeId, keys.get(shard)).getStatus())
+              .isEqualTo(
+                  shard == waitingShard
+                      ? FactStatus.FACT_STATUS_REFUSED
+                      : FactStatus.FACT_STATUS_VALID);
+        }
+      }
+    }
+  }
+
+  /** The shard loses a definition, which a fact of another shard has read. */
+  @SeededTest
+  void dependentOfALostFactIsNotValid(long seed) {
+    TestCluster context = TestCluster.startReadyNodes(seed, NODE_COUNT, SHARD_COUNT);
+    int lostId = findLostId(context, false);
+    int shard = findShard(context, lostId);
+    List<Integer> replicaIds = getTopology(context).getShards(shard).getReplicasList();
+    List<Disk> oldDisks =
+        replicaIds.stream().map(context.cluster.getConsensus()::copyDisk).toList();
+    String input = context.findKey("input/", shard);
+    String dependent = context.findKey("dependent/", (shard + 1) % SHARD_COUNT);
+    context.defineFact(input);
+    context.defineFact(dependent, Key.ofFact(input));
+    context.startWorker();
+    context.waitUntilValid(dependent);
+    IntStream.range(0, NODE_COUNT).forEach(context.cluster::crashNode);
+    for (int index = 0; index < replicaIds.size(); index++) {
+      int nodeId = replicaIds.get(index);
+      Disk disk = context.cluster.getConsensus().copyDisk(nodeId);
+      context
+          .cluster
+          .getConsensus()
+          .replaceDisk(
+              nodeId, disk.replaceLog(LeaderDirectory.getGroupId(shard), oldDisks.get(index)));
+    }
+    int nodeId = restartAllNodesBut(context, lostId).getFirst();
+    context.runFor(10_000);
+
+    trustDisks(context, nodeId);
+    context.runFor(15_000);
+
+    assertThat(context.lookupFact(nodeId, input).getStatus())
+        .isEqualTo(FactStatus.FACT_STATUS_NOT_FOUND);
+    assertThat(context.lookupFact(nodeId, dependent).getStatus())
+        .isEqualTo(FactStatus.FACT_STATUS_STALE);
+  }
+
+  @SeededTest
+  void laterProcessIsNotTrusted(long seed) {
+    TestCluster context = TestCluster.startReadyNodes(seed, NODE_COUNT, SHARD_COUNT);
+    int lostId = findLostId(context, false);
+    int shard = findShard(context, lostId);
+    List<Integer> replicaIds = getTopology(context).getShards(shard).getReplicasList();
+    int restartedId = replicaIds.stream().filter(id -> id != lostId).findFirst().orElseThrow();
+    List<Integer> runningIds = restartAllNodesBut(context, lostId);
+    context.runFor(10_000);
+
+    trustDisks(
+        context, runningIds.stream().filter(id -> id != restartedId).findFirst().orElseThrow());
+    context.cluster.crashNode(restartedId);
+    context.cluster.startNode(restartedId);
+    context.runFor(20_000);
+
+    assertThat(
+            context.getReplica(restartedId, LeaderDirectory.getGroupId(shard)).describeRecovery())
+        .contains("waiting for the log positions of nodes [" + lostId + "]");
+  }
+
+  @Test
+  void requestIsRefusedWhileEveryGroupServes() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.cluster.crashNode(1);
+      context.runFor(10_000);
+
+      assertThatThrownBy(
+              () ->
+                  context.waitFor(
+                      context.getApi(0).trustDisks(TrustDisksRequest.getDefaultInstance())))
+          .hasMessageContaining("no group waits for a node that is down");
+    }
+  }
+
+  private static List<String> commitFactInEachShard(TestCluster context) {
+    List<String> keys =
+        IntStream.range(0, SHARD_COUNT)
+            .mapToObj(shard -> context.findKey("quote/", shard))
+            .toList();
+    context.putEvidence("rate", 1);
+    keys.forEach(key -> context.defineFact(key, Key.ofEvidence("rate")));
+    context.startWorker();
+    keys.forEach(context::waitUntilValid);
+    return keys;
+  }
+
+  private static int findLostId(TestCluster context, boolean isRootVoter) {
+    List<Integer> voters = getTopology(context).getRootVotersList();
+    return IntStream.range(1, NODE_COUNT)
+        .filter(id -> voters.contains(id) == isRootVoter)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static int findShard(TestCluster context, int nodeId) {
+    Topology topology = getTopology(context);
+    return IntStream.range(0, SHARD_COUNT)
+        .filter(shard -> topology.getShards(shard).getReplicasList().contains(nodeId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static List<Integer> restartAllNodesBut(TestCluster context, int lostId) {
+    IntStream.range(0, NODE_COUNT).forEach(context.cluster::crashNode);
+    List<Integer> runningIds =
+        IntStream.range(0, NODE_COUNT).filter(id -> id != lostId).boxed().toList();
+    runningIds.forEach(context.cluster::startNode);
+    return runningIds;
+  }
+
+  private static TrustDisksResponse trustDisks(TestCluster context, int nodeId) {
+    context.cluster.getConsensus().beginLossOfEntries();
+    return context.waitFor(
+        context.getApi(nodeId).trustDisks(TrustDisksRequest.getDefaultInstance()));
+  }
+
+  private static Topology getTopology(TestCluster context) {
+    return context.getStatus(0).getTopology();
+  }
+}
