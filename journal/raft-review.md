@@ -8,11 +8,12 @@ membership, snapshots, pre-vote and read-only queries, and the errata. The trans
 
 ## Verdict
 
-No schedule violated safety. One permanent stall was found, and one race that could mix two terms in a request. Both are in parts that the dissertation does not have.
+No schedule violated safety. Two stalls were found, and one race that could mix two terms in a request. All are in parts that the dissertation does not have.
 
 | Finding | Found by | Fix |
 | --- | --- | --- |
 | The download of one epoch's snapshot ends after its replica has won a later term, and replaces the leader's log. That leader sends heartbeats for ever, and commits nothing. The download only has to outlast an election. | 11 of 1,500 seeds | The replica steps down. If it had helped to start a later epoch, it raises its lower bound. |
+| A survivor that restarts with `--force-members` acknowledges an entry without storing it, and the only log with that entry is then replaced. Forced rounds never lowered the bound again, so nobody campaigned until that node restarted. | 1 of 1,500 seeds | Such a replica returns to ordinary rounds. |
 | A read from the disk takes entries one by one, and only the last was compared with the log. A truncation between two of them needs a thread that stalls through a whole election. | Reading | Every entry is compared. |
 
 The reviewer had seen the first case while reading, and had dismissed it as too rare. But the snapshot of a large shard always takes longer than an election.
@@ -41,7 +42,7 @@ during which the followers commit without it.
 
 The core's own random test has a rejoin rule that trusts every disk, and the rejoin simulation has its own Raft. `ReplicaScheduleTest` runs whole replicas, of 3 or 5 voters and up to 2 learners.
 Each seed has 200 overlapping faults: crashes that lose writes, empty and old disks, pauses, partitions, messages that arrive up to 20 s late, slow disks and snapshots, transfers,
-demotions and replaced voters. It ends with `--trust-disk` or `--force-members` under further faults. After every iteration, it checks that no leadership check or barrier could give an old answer.
+demotions, [takeovers](takeover.md) and replaced voters. It ends with `--trust-disk` or `--force-members` under further faults. After every iteration, it checks that no leadership check or barrier could give an old answer.
 It does not have the files, the transport, replaced processes or the deletion of replicas.
 
 | Mutation | Seeds of 150 that fail |

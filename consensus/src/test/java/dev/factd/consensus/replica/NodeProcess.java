@@ -1,7 +1,9 @@
 package dev.factd.consensus.replica;
 
 import dev.factd.consensus.CommittedMembers;
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Quorum;
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.consensus.raft.RaftConfig;
 import dev.factd.consensus.raft.RaftMessage;
 import dev.factd.consensus.raft.TestDisk;
@@ -120,7 +122,9 @@ final class NodeProcess implements ReplicaLoop, ReplicaNetwork {
   /** Another thread may answer a barrier as soon as an acknowledgement has left. */
   private void checkPublishedQuorum() {
     Quorum quorum = replica.getQuorum();
-    if (!quorum.equals(Quorum.UNKNOWN)) {
+    // No replica answers before its epoch, so the quorum may lack forced members until then.
+    LogPosition applied = new LogPosition(replica.findCore().getTerm(), replica.getAppliedIndex());
+    if (!quorum.equals(Quorum.UNKNOWN) && !RecoveryEpoch.isDue(applied)) {
       History.checkInvariant(!isLoadingSnapshot, "the quorum is unknown while a snapshot loads");
       History.checkInvariant(
           quorum.equals(replica.findCore().getQuorum(replica.getAppliedIndex())),

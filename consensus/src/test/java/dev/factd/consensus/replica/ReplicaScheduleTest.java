@@ -64,6 +64,9 @@ class ReplicaScheduleTest {
         applyLoad();
         waitForConvergence();
         phase = "faults";
+        if (group.replicaCount == 3 && seed % 2 == 0) {
+          new TakeoverArbiter(group, () -> layoutVoters).exchangeRecords();
+        }
         injectFaults(200, true);
         waitForConvergence();
         if (random.nextBoolean()) {
@@ -132,7 +135,8 @@ class ReplicaScheduleTest {
         case 4 -> process.maxDiskMillis = random.nextBoolean() ? 300 : 15_000;
         case 5 -> process.execute(process.replica::startElection);
         case 6 -> group.processes.forEach(any -> any.replica.transferLeadership(List.of(otherId)));
-        case 7 -> process.execute(() -> process.replica.onPeerDown(otherId));
+        case 7 ->
+            group.processes.forEach(any -> any.execute(() -> any.replica.onPeerDown(otherId)));
         case 8 -> process.execute(process.replica::replaceSnapshot);
         case 9, 10 -> group.isLinkBroken = (_, _) -> false;
         case 11 -> healNode(process);

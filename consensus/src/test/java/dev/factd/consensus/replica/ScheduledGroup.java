@@ -3,6 +3,7 @@ package dev.factd.consensus.replica;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.Takeover;
 import dev.factd.consensus.raft.TestDisk;
 import dev.factd.consensus.rejoin.RecoveryOverride;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ final class ScheduledGroup {
   /** The share of the messages that is lost, and of those that arrive again much later. */
   double faultProbability;
 
+  Takeover takeover = Takeover.NONE;
   int replicaCount;
   int maxSnapshotMillis;
 
@@ -78,7 +80,8 @@ final class ScheduledGroup {
             replicaCount,
             true,
             List.of(),
-            false);
+            false,
+            takeover);
     processes.set(nodeId, new NodeProcess(this, nodeId, disk, knownMembers, override));
   }
 
