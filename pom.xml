@@ -22,6 +22,7 @@
     <module>launcher</module>
     <module>bench</module>
     <module>bench/postgres</module>
+    <module>source</module>
     <module>sink</module>
     <module>cli</module>
     <module>system-tests</module>
@@ -157,6 +158,11 @@
       </dependency>
       <dependency>
         <groupId>dev.factd</groupId>
+        <artifactId>factd-source</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.factd</groupId>
         <artifactId>factd-sink</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -187,6 +193,11 @@
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil</artifactId>
         <version>8.5.18</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.15</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>dev.factd</groupId>
+      <artifactId>factd-source</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.factd</groupId>
       <artifactId>factd-sink</artifactId>
     </dependency>
     <dependency>

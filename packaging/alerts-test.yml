@@ -78,6 +78,7 @@ tests:
       - { series: 'factd_outbox_bytes{shard="0"}', values: 100x20 }
       - { series: 'factd_outbox_quota_bytes{shard="0"}', values: 100x20 }
       - { series: 'factd_disk_stalled{instance="a"}', values: 1x20 }
+      - { series: 'factd_source_up{source="erp"}', values: 0x20 }
       - { series: 'factd_disk_free_bytes{instance="a"}', values: 10x20 }
       - { series: 'factd_disk_size_bytes{instance="a"}', values: 100x20 }
       - { series: 'factd_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x20 }
@@ -100,6 +101,7 @@ tests:
           - { labels: '{alertname="FactdSubscriberAbsent"}', value: 1 }
           - { labels: '{alertname="FactdOutboxFilling"}', value: 1 }
           - { labels: '{alertname="FactdRepairsBlocked"}', value: 1 }
+          - { labels: '{alertname="FactdSourceStopped"}', value: 1 }
           - { labels: '{alertname="FactdDiskStalled"}', value: 1 }
           - { labels: '{alertname="FactdDiskFilling"}', value: 1 }
           - { labels: '{alertname="FactdCertificateExpiring"}', value: 1 }

@@ -112,6 +112,12 @@ groups:
         annotations:
           summary: "Subscription {{ $labels.subscription }} has filled an outbox, and repairs have stopped."
 
+      - alert: FactdSourceStopped
+        expr: max by (source) (factd_source_up) == 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Source {{ $labels.source }} has stopped or lags, so its evidence may be outdated."
+
       - alert: FactdDiskStalled
         expr: factd_disk_stalled == 1
         for: 30s

@@ -15,6 +15,7 @@ import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ErrorReporter;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.connectors.SinkCommand;
+import dev.factd.cli.connectors.SourceCommand;
 import dev.factd.cli.demo.DemoCommand;
 import dev.factd.cli.evidence.DeleteCommand;
 import dev.factd.cli.evidence.GetCommand;
@@ -71,6 +72,7 @@ import picocli.CommandLine.Command;
       HoldCommand.class,
       ImportCommand.class,
       ExportCommand.class,
+      SourceCommand.class,
       SinkCommand.class,
       BackupCommand.class,
       BenchCommand.class,

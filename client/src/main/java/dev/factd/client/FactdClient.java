@@ -42,6 +42,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -90,6 +91,24 @@ public final class FactdClient implements AutoCloseable {
    */
   public WriteResponse write(WriteRequest request) {
     return cluster.await(() -> asyncClient.startBlockingWrite(request));
+  }
+
+  /**
+   * Like {@link #write}, for up to 262,144 puts and deletes of evidence with up to 128 MiB. It
+   * uploads them in parts, each within the timeout, and then publishes them as one revision. It is
+   * not ordered against this client's unfinished writes.
+   */
+  public WriteResponse writeStaged(WriteRequest request) {
+    return StagedWriter.writeStaged(this, request);
+  }
+
+  /**
+   * Returns a revision at which the evidence has every transaction of a PostgreSQL source through
+   * {@code lsn}. Later lookups reflect them.
+   */
+  public long waitForSource(String source, String lsn, Duration timeout)
+      throws InterruptedException, TimeoutException {
+    return SourcePoller.waitForLsn(this, source, lsn, timeout);
   }
 
   /** Stores an evidence record. */

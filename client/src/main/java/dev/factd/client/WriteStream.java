@@ -221,7 +221,14 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       case WRITE_OUTCOME_HASH_COLLISION ->
           createRejection(
               "key '%s' has the same 64-bit hash as another stored key"
-                  .formatted(write.keys.get(response.getFailedIndex())));
+                  .formatted(
+                      write.request.hasStage()
+                          ? "#" + response.getFailedIndex()
+                          : write.keys.get(response.getFailedIndex())));
+      case WRITE_OUTCOME_INVALID_STAGE ->
+          createRejection(
+              "a part of the staged write has expired, or has a change that is invalid, no put or"
+                  + " delete of evidence, or outside the token's prefixes");
       case WRITE_OUTCOME_TOO_MANY_HOLD_POLICIES ->
           createRejection(
               "the write would exceed the limit of %s hold policies"

@@ -80,13 +80,17 @@ class KafkaSinkTest {
   @Test
   void publishesCurrentStateChangesAndTombstones() throws Exception {
     List<String> keys = defineFacts(3);
+    long startMillis = System.currentTimeMillis();
     long firstVersion = client.put(topic, copyFromUtf8("1")).getVersion();
     LookupResult first = waitForValid(keys).getFirst();
+    long validMillis = System.currentTimeMillis();
 
     try (var _ = new Connector(createArguments());
         TopicReader reader = new TopicReader(broker, topic)) {
       reader.waitForValues(createValues(keys, "1"));
       assertRecord(reader.getLastRecord(keys.getFirst()), first, firstVersion);
+      assertThat(reader.getLastRecord(keys.getFirst()).timestamp())
+          .isBetween(startMillis, validMillis);
 
       long secondVersion = client.put(topic, copyFromUtf8("2")).getVersion();
       reader.waitForValues(createValues(keys, "2"));
@@ -235,6 +239,7 @@ class KafkaSinkTest {
   private void assertRecord(
       ConsumerRecord<String, String> record, LookupResult expected, long inputVersion) {
     assertThat(getHeader(record, "factd.change")).isEqualTo("changed");
+    assertThat(getHeader(record, "factd.function-version")).isEqualTo("1");
     assertThat(getHeader(record, "factd.version")).isEqualTo(Long.toString(expected.getVersion()));
     assertThat(Long.parseLong(getHeader(record, "factd.revision")))
         .isGreaterThanOrEqualTo(inputVersion);

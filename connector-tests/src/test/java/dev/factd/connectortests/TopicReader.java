@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -24,6 +25,7 @@ final class TopicReader implements AutoCloseable {
   private final Map<String, ConsumerRecord<String, String>> lastRecords = new HashMap<>();
   private final Map<String, String> values = new HashMap<>();
   private final List<String> orderViolations = new ArrayList<>();
+  private Consumer<ConsumerRecord<String, String>> listener = _ -> {};
   private boolean allowsRepetition;
 
   TopicReader(KafkaBroker broker, String topic) {
@@ -39,6 +41,21 @@ final class TopicReader implements AutoCloseable {
                 "default.api.timeout.ms", Long.toString(Waits.TIMEOUT.toMillis())),
             new StringDeserializer(),
             new StringDeserializer());
+  }
+
+  void setListener(Consumer<ConsumerRecord<String, String>> value) {
+    listener = value;
+  }
+
+  /** Returns the number of records and transaction markers, without reading them. */
+  long countOffsets() {
+    return consumer.endOffsets(listPartitions()).values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Skips all records so far. */
+  void seekToEnd() {
+    consumer.assign(listPartitions());
+    consumer.endOffsets(consumer.assignment()).forEach(consumer::seek);
   }
 
   /** A resynchronization publishes the last version of a key again. */
@@ -62,10 +79,7 @@ final class TopicReader implements AutoCloseable {
 
   ConsumerRecords<String, String> pollRecords(Duration timeout) {
     if (consumer.assignment().isEmpty()) {
-      consumer.assign(
-          consumer.partitionsFor(topic).stream()
-              .map(partition -> new TopicPartition(topic, partition.partition()))
-              .toList());
+      consumer.assign(listPartitions());
     }
     ConsumerRecords<String, String> records =
         consumer.assignment().isEmpty() ? ConsumerRecords.empty() : consumer.poll(timeout);
@@ -87,7 +101,14 @@ final class TopicReader implements AutoCloseable {
     return header == null ? null : new String(header.value(), UTF_8);
   }
 
+  private List<TopicPartition> listPartitions() {
+    return consumer.partitionsFor(topic).stream()
+        .map(partition -> new TopicPartition(topic, partition.partition()))
+        .toList();
+  }
+
   private void addRecord(ConsumerRecord<String, String> record) {
+    listener.accept(record);
     ConsumerRecord<String, String> previous = lastRecords.put(record.key(), record);
     values.compute(record.key(), (_, _) -> record.value());
     String version = getHeader(record, "factd.version");

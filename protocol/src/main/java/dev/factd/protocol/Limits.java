@@ -13,6 +13,12 @@ public final class Limits {
   /** The encoded size of one write or define request. */
   public static final int MAX_REQUEST_BYTES = 8 << 20;
 
+  public static final int MAX_STAGED_CHANGE_COUNT = 262_144;
+  public static final int MAX_STAGE_PART_COUNT = 128;
+
+  /** The encoded size of the changes of a {@link Stage}. */
+  public static final int MAX_STAGED_BYTES = MAX_STAGE_PART_COUNT * MAX_VALUE_BYTES;
+
   /** The encoded size of any gRPC message, in either direction. */
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.Notice;
-import dev.factd.protocol.ScannedCommit;
 import dev.factd.protocol.ScannedFact;
 import dev.factd.protocol.VersionedKey;
 import java.util.List;
@@ -33,23 +33,24 @@ final class FactRecords {
     this.partitionCount = partitionCount;
   }
 
-  /** Returns the notice that the commit of {@code fact} has had. */
-  static Notice toNotice(ScannedFact fact) {
-    ScannedCommit commit = fact.getCommit();
-    return Notice.newBuilder()
-        .setKey(fact.getDefinition().getKey())
-        .setVersion(fact.getResult().getVersion())
-        .setRevision(commit.getRevision())
-        .setValue(commit.getValue())
-        .addAllInputs(commit.getInputsList())
-        .build();
+  static Notice parseCommit(ScannedFact fact) {
+    try {
+      return Notice.parseFrom(fact.getCommit());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("undecodable commit of " + fact.getDefinition().getKey(), e);
+    }
   }
 
   /** {@code key} is the notice's key in UTF-8. */
   ProducerRecord<byte[], byte[]> createRecord(byte[] key, Notice notice) {
     boolean isTombstone = notice.getIsDeleted() || notice.getIsWithdrawn();
+    // A broker refuses a timestamp that is far ahead of its clock.
+    Long timeMillis =
+        notice.getCommitTimeMs() == 0
+            ? null
+            : Math.min(notice.getCommitTimeMs(), System.currentTimeMillis());
     ProducerRecord<byte[], byte[]> record =
-        createRecord(key, isTombstone ? null : notice.getValue().toByteArray(), null);
+        createRecord(key, isTombstone ? null : notice.getValue().toByteArray(), timeMillis);
     Headers headers =
         record
             .headers()
@@ -58,6 +59,9 @@ final class FactRecords {
             .add("factd.revision", formatNumber(notice.getRevision()));
     if (!isTombstone) {
       headers.add("factd.inputs", formatInputs(notice.getInputsList()));
+    }
+    if (notice.getFunctionVersion() != 0) {
+      headers.add("factd.function-version", formatNumber(notice.getFunctionVersion()));
     }
     return record;
   }

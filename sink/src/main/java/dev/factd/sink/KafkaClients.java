@@ -15,6 +15,7 @@ import static org.apache.kafka.clients.producer.ProducerConfig.BATCH_SIZE_CONFIG
 import static org.apache.kafka.clients.producer.ProducerConfig.COMPRESSION_TYPE_CONFIG;
 import static org.apache.kafka.clients.producer.ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG;
 import static org.apache.kafka.clients.producer.ProducerConfig.MAX_REQUEST_SIZE_CONFIG;
+import static org.apache.kafka.clients.producer.ProducerConfig.RETRY_BACKOFF_MS_CONFIG;
 import static org.apache.kafka.clients.producer.ProducerConfig.TRANSACTIONAL_ID_CONFIG;
 
 import java.time.Duration;
@@ -82,6 +83,10 @@ final class KafkaClients {
                 256 << 10,
                 COMPRESSION_TYPE_CONFIG,
                 "lz4",
+                // A transaction that directly follows another is refused until that has its
+                // markers.
+                RETRY_BACKOFF_MS_CONFIG,
+                10,
                 MAX_REQUEST_SIZE_CONFIG,
                 MAX_RECORD_BYTES));
     return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());

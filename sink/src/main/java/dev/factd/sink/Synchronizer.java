@@ -39,7 +39,7 @@ final class Synchronizer {
         liveKeyHashes.add(hashKey(key));
       }
       if (fact.hasCommit()) {
-        sendRecord(records.createRecord(key, FactRecords.toNotice(fact)));
+        sendRecord(records.createRecord(key, FactRecords.parseCommit(fact)));
       }
     }
     writer.commitTransaction();

@@ -55,7 +55,8 @@ class ArchitectureTest {
     "launcher,  launcher client protocol",
     "bench,     bench launcher checker worker client protocol",
     "sink,      sink client protocol",
-    "cli,       cli sink bench server raft.storage launcher worker client protocol"
+    "source,    source client protocol",
+    "cli,       cli source sink bench server raft.storage launcher worker client protocol"
   })
   void moduleDependsOnlyOnItsAllowedModules(String module, String allowedModules) {
     noClasses()

@@ -58,6 +58,7 @@ final class Problems {
                     "Subscription "
                         + name
                         + " has filled the outbox, so repairs stop. Consume it or delete it."));
+    SourceProblems.addProblems(problems, summary);
     ProgressProblems.addProblems(problems, summary);
     return problems;
   }

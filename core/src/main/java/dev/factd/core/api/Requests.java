@@ -19,6 +19,8 @@ import java.util.List;
 
 /** Validates client requests. Every method throws INVALID_ARGUMENT with the cause. */
 public final class Requests {
+  private static final int MAX_STAGE_PREFIX_COUNT = 1024;
+
   private Requests() {}
 
   public static void require(boolean condition, String message) {
@@ -81,7 +83,18 @@ public final class Requests {
   }
 
   public static void checkWrite(WriteRequest request) {
-    require(request.getChangesCount() > 0, "changes is empty");
+    require(request.getChangesCount() > 0 || request.hasStage(), "changes is empty");
+    if (request.hasStage()) {
+      require(request.getStage().getPartCount() != 0, "stage.part_count is 0");
+      checkLimit(
+          "stage.part_count",
+          Integer.toUnsignedLong(request.getStage().getPartCount()),
+          Limits.MAX_STAGE_PART_COUNT);
+      checkLimit(
+          "the number of stage.prefixes",
+          request.getStage().getPrefixesCount(),
+          MAX_STAGE_PREFIX_COUNT);
+    }
     require(!request.hasId() || request.getId().getClientId() != 0, "id.client_id is 0");
     checkPreviousSequences(request);
     // An SDK adds the sequences to a write whose size it has already accepted.
@@ -92,32 +105,36 @@ public final class Requests {
     checkBatch("changes", request.getChangesCount(), content);
     checkBatch("conditions", request.getConditionsCount(), content);
     request.getConditionsList().forEach(condition -> checkKey("condition key", condition.getKey()));
-    for (Change change : request.getChangesList()) {
-      switch (change.getChangeCase()) {
-        case PUT -> {
-          Put put = change.getPut();
-          checkLimit("the size of value in bytes", put.getValue().size(), Limits.MAX_VALUE_BYTES);
-          checkLimit("ttl_ms", Integer.toUnsignedLong(put.getTtlMs()), Limits.MAX_TTL_MILLIS);
-        }
-        case REDEFINE_FACT -> checkDefinition(change.getRedefineFact());
-        case SET_FUNCTION_VERSION ->
-            require(
-                change.getSetFunctionVersion().getVersion() > 0,
-                "a function version must be between 1 and " + Integer.MAX_VALUE);
-        case CHANGE_ROLLOUT -> checkRolloutChange(change.getChangeRollout(), request);
-        case CHANGE_NOT_SET -> require(false, "a change has no operation");
-        case DELETE_EVIDENCE, INVALIDATE_FACT, DELETE_FACT, SET_HOLD_POLICY -> {}
+    request.getChangesList().forEach(change -> checkChange(change, request));
+  }
+
+  public static void checkChange(Change change, WriteRequest request) {
+    switch (change.getChangeCase()) {
+      case PUT -> {
+        Put put = change.getPut();
+        checkLimit("the size of value in bytes", put.getValue().size(), Limits.MAX_VALUE_BYTES);
+        checkLimit("ttl_ms", Integer.toUnsignedLong(put.getTtlMs()), Limits.MAX_TTL_MILLIS);
       }
-      if (change.hasSetHoldPolicy()) {
-        checkPrefix("prefix", ChangeKeys.getKey(change));
-      } else {
-        checkKey("key", ChangeKeys.getKey(change));
-      }
+      case REDEFINE_FACT -> checkDefinition(change.getRedefineFact());
+      case SET_FUNCTION_VERSION ->
+          require(
+              change.getSetFunctionVersion().getVersion() > 0,
+              "a function version must be between 1 and " + Integer.MAX_VALUE);
+      case CHANGE_ROLLOUT -> checkRolloutChange(change.getChangeRollout(), request);
+      case CHANGE_NOT_SET -> require(false, "a change has no operation");
+      case DELETE_EVIDENCE, INVALIDATE_FACT, DELETE_FACT, SET_HOLD_POLICY -> {}
+    }
+    if (change.hasSetHoldPolicy()) {
+      checkPrefix("prefix", ChangeKeys.getKey(change));
+    } else {
+      checkKey("key", ChangeKeys.getKey(change));
     }
   }
 
   private static void checkRolloutChange(RolloutChange change, WriteRequest request) {
-    require(request.getChangesCount() == 1, "change_rollout must be the only change of its write");
+    require(
+        request.getChangesCount() == 1 && !request.hasStage(),
+        "change_rollout must be the only change of its write");
     require(change.getAction() != RolloutAction.UNRECOGNIZED, "a rollout has an unknown action");
     require(
         change.getVersion() >= (change.getAction() == RolloutAction.ROLLOUT_ACTION_START ? 1 : 0),

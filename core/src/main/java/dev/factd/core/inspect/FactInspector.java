@@ -7,6 +7,7 @@ import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.InputRef;
+import dev.factd.core.fact.Notices;
 import dev.factd.core.fact.Outbox;
 import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.TermLoop;
@@ -25,7 +26,6 @@ import dev.factd.protocol.FencingToken;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.ScanFactsResponse;
-import dev.factd.protocol.ScannedCommit;
 import dev.factd.protocol.ScannedFact;
 import dev.factd.protocol.StaleCause;
 import dev.factd.protocol.VersionedKey;
@@ -283,7 +283,7 @@ public final class FactInspector {
           .setKindValue(input.getKind())
           .setKeyBytes(input.copyKey());
     }
-    return record.getBytes().length + hintBytes + fact.getCommit().getSerializedSize();
+    return record.getBytes().length + hintBytes + fact.getCommit().size();
   }
 
   /** Without a {@code subscription}, no notice is pending. Its consumer learns that it is gone. */
@@ -292,11 +292,7 @@ public final class FactInspector {
     if (subscription != null && record.getVersion() > subscription.cursor()) {
       fact.setHasPendingNotice(true);
     } else if (record.hasValue()) {
-      ScannedCommit.Builder commit =
-          fact.getCommitBuilder()
-              .setRevision(record.getValidatedRevision())
-              .setValue(record.getValue());
-      record.getInputs().forEach(input -> commit.addInputs(input.toVersionedKey()));
+      fact.setCommit(Notices.describeCommit(record, true).toByteString());
     }
   }
 }

@@ -91,6 +91,7 @@ final class StatusReader {
                       .setMemoryWait(member.controller.describeMemoryWait())
                       .setEvidenceCount(member.getEvidence().getEvidenceCount());
               member.root.fillStatus(status);
+              SourceStatuses.fillStatus(member.getEvidence(), status);
               if (!member.root.isOpen()) {
                 status
                     .getRootBuilder()

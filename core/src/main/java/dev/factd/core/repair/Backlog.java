@@ -178,7 +178,7 @@ final class Backlog {
       case READY -> queue.addList(list);
       case NO_WORKER -> listsWithoutWorker.put(key.function(), list);
       case BACKOFF -> backoffLists.add(list);
-      case PARKED -> {}
+      case GUARDED, PARKED -> {}
     }
     return list;
   }
@@ -210,6 +210,13 @@ final class Backlog {
 
   void onWorkerAvailable(FunctionState function) {
     List.copyOf(listsWithoutWorker.get(function)).forEach(this::queueList);
+  }
+
+  void queueGuardedLists() {
+    getLists().stream()
+        .filter(list -> list.key.state() == State.GUARDED)
+        .toList()
+        .forEach(this::queueList);
   }
 
   void queueDueLists(long now) {

@@ -6,6 +6,7 @@ import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.input.GuardedInputException;
 import dev.factd.core.repair.input.ImportRefusedException;
 import dev.factd.core.repair.input.InputResolver;
 import dev.factd.core.repair.input.InputWait;
@@ -101,7 +102,7 @@ final class InputMerger {
         }
       }
       return true;
-    } catch (RequestException | ImportRefusedException _) {
+    } catch (RequestException | ImportRefusedException | GuardedInputException _) {
       return false;
     } finally {
       attempt.validInputClosure = builder.takeClosure();

@@ -6,6 +6,7 @@ import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.input.Computation;
+import dev.factd.core.repair.input.GuardedInputException;
 import dev.factd.core.repair.input.ImportRefusedException;
 import dev.factd.core.repair.input.InputResolver;
 import dev.factd.core.repair.input.InputSubscriber;
@@ -116,7 +117,7 @@ final class LeaseReads {
       ResolvedInput input;
       try {
         input = resolver.resolveInput(next);
-      } catch (RequestException _) {
+      } catch (RequestException | GuardedInputException _) {
         parkTask(lease, read.request, List.of());
         return;
       } catch (ImportRefusedException e) {

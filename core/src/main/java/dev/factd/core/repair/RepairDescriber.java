@@ -134,6 +134,8 @@ public final class RepairDescriber {
               ? RepairState.REPAIR_STATE_INPUT_UNDEFINED
               : RepairState.REPAIR_STATE_WAITING_FOR_INPUT;
       waitsFor = parkedFacts.listInputKeys(row, getRecord(row));
+    } else if (key.state() == RowList.State.GUARDED) {
+      state = RepairState.REPAIR_STATE_INPUT_GUARDED;
     } else if (key.state() == RowList.State.BACKOFF) {
       state = RepairState.REPAIR_STATE_BACKOFF;
     } else if (key.function().getWorkerCount() == 0) {
@@ -171,6 +173,8 @@ public final class RepairDescriber {
           waitsFor.add(input.getRef().getKeyText());
         }
       }
+    } else if (task.state == Task.State.GUARDED) {
+      state = RepairState.REPAIR_STATE_INPUT_GUARDED;
     } else if (task.state == Task.State.BACKOFF) {
       state = RepairState.REPAIR_STATE_BACKOFF;
     } else if (task.function.getWorkerCount() == 0) {

@@ -10,6 +10,7 @@ final class RowList {
   enum State {
     READY,
     NO_WORKER,
+    GUARDED,
     BACKOFF,
     /** Waits for a change of an input fact. */
     PARKED

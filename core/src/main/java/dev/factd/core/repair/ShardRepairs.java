@@ -66,6 +66,7 @@ public final class ShardRepairs {
   private final Sweeper sweeper;
   private final SegmentCollector segmentCollector;
   private long tickCount;
+  private long seenGuardChangeCount;
   private boolean wasOutboxFull;
   private long stalledWorkerCount;
   private volatile int staleCount;
@@ -251,6 +252,12 @@ public final class ShardRepairs {
     finder.tick();
     index.compact();
     backlog.queueDueLists(now);
+    long guardChangeCount = term.evidence().getGuardChangeCount();
+    if (guardChangeCount != seenGuardChangeCount) {
+      seenGuardChangeCount = guardChangeCount;
+      tasks.queueGuardedTasks();
+      backlog.queueGuardedLists();
+    }
     tasks.tick(now);
     if (++tickCount % TICKS_PER_LEASE_CHECK == 0) {
       workers.tick(now);

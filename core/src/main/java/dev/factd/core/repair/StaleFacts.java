@@ -268,6 +268,8 @@ final class StaleFacts {
     Task task = loader.loadTask(row, record);
     if (key.state() == State.NO_WORKER) {
       tasks.waitForWorker(task);
+    } else if (key.state() == State.GUARDED) {
+      tasks.waitForGuard(task);
     } else if (key.state() == State.BACKOFF && task.attempt != null) {
       tasks.backOffUntil(task, key.dueNanos());
     } else {

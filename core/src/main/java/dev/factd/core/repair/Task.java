@@ -25,6 +25,8 @@ final class Task implements Repair {
     LEASED,
     BACKOFF,
     NO_WORKER,
+    /** Waits for the end of a guard on evidence that it reads. */
+    GUARDED,
     DONE;
 
     boolean mayPrecede(State next) {
@@ -32,7 +34,7 @@ final class Task implements Repair {
         case QUEUED -> true;
         case LEASED -> next == QUEUED || next == BACKOFF || next == DONE;
         case WAITING -> next == QUEUED || next == DEFERRED || next == DONE;
-        case DEFERRED, BACKOFF, NO_WORKER -> next == QUEUED || next == DONE;
+        case DEFERRED, BACKOFF, NO_WORKER, GUARDED -> next == QUEUED || next == DONE;
         case DONE -> false;
       };
     }

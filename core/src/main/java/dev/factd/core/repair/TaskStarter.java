@@ -8,6 +8,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.input.Computation;
+import dev.factd.core.repair.input.GuardedInputException;
 import dev.factd.core.repair.input.ImportRefusedException;
 import dev.factd.core.repair.input.InputResolver;
 import dev.factd.core.repair.input.ResolvedInput;
@@ -204,6 +205,10 @@ final class TaskStarter {
         input = resolver.resolveInput(hint);
       } catch (RequestException _) {
         tasks.defer(task, 0);
+        return null;
+      } catch (GuardedInputException _) {
+        queue.recordStart(LEADER_COST_NANOS);
+        tasks.waitForGuard(task);
         return null;
       } catch (ImportRefusedException e) {
         if (e.isTemporary()) {

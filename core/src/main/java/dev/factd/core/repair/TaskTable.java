@@ -25,6 +25,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
@@ -73,6 +74,7 @@ final class TaskTable {
       Multimaps.newSetMultimap(new HashMap<>(), ReferenceLinkedOpenHashSet::new);
   // In the order of idleNanos. Also holds the FAILED tasks whose retry is queued.
   private final SequencedSet<Task> idleTasks = new ReferenceLinkedOpenHashSet<>();
+  private final SequencedSet<Task> guardedTasks = new LinkedHashSet<>();
   // The WAITING tasks whose inputs are making progress.
   private final SequencedSet<Task> waitingTasks = new ReferenceLinkedOpenHashSet<>();
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
@@ -186,6 +188,9 @@ final class TaskTable {
   }
 
   void setState(Task task, Task.State next) {
+    if (task.state == Task.State.GUARDED) {
+      guardedTasks.remove(task);
+    }
     checkState(task.state.mayPrecede(next), "a task went from %s to %s", task.state, next);
     task.state = next;
     task.generation++;
@@ -262,6 +267,15 @@ final class TaskTable {
 
   void onWorkerAvailable(FunctionState function) {
     tasksWithoutWorker.removeAll(function).forEach(task -> enqueue(task, false));
+  }
+
+  void waitForGuard(Task task) {
+    setState(task, Task.State.GUARDED);
+    guardedTasks.add(task);
+  }
+
+  void queueGuardedTasks() {
+    List.copyOf(guardedTasks).forEach(task -> enqueue(task, false));
   }
 
   boolean isAwaited(long hash) {

@@ -161,6 +161,7 @@ final class TaskWindow {
       row =
           switch (task.state) {
             case NO_WORKER -> addRow(task, flags, State.NO_WORKER, 0);
+            case GUARDED -> addRow(task, flags, State.GUARDED, 0);
             case BACKOFF -> addRow(task, flags, State.BACKOFF, task.retryNanos);
             default -> addRow(task, flags, State.READY, 0);
           };
@@ -200,7 +201,7 @@ final class TaskWindow {
     Rank rank =
         new Rank(
             causes.getCause(StaleFinder.UNKNOWN_KEY),
-            state == State.NO_WORKER ? task.getDepth() : 0,
+            state == State.NO_WORKER || state == State.GUARDED ? task.getDepth() : 0,
             0,
             false,
             task.isRetry(),

@@ -1,15 +1,17 @@
 package dev.factd.core.root;
 
 import dev.factd.core.table.KeyHash;
-import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
+import dev.factd.protocol.Condition;
 import dev.factd.protocol.Revisions;
 import dev.factd.protocol.RolloutAction;
 import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.List;
 
 /** Hashes the key that a change writes. */
@@ -30,12 +32,12 @@ final class Changes {
    * retry of a write that an earlier entry has applied does not count.
    */
   static long[] collectWrittenHashes(
-      long revision, RootEntry entry, List<WriteResponse> responses) {
+      long revision, List<WriteRequest> requests, List<WriteResponse> responses) {
     LongSet hashes = new LongOpenHashSet();
     for (int index = 0; index < responses.size(); index++) {
       if (responses.get(index).getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
           && Revisions.getEntryRevision(responses.get(index)) == revision) {
-        for (Change change : entry.getWrites(index).getRequest().getChangesList()) {
+        for (Change change : requests.get(index).getChangesList()) {
           if (hasDependents(change)) {
             hashes.add(getHash(change));
           }
@@ -49,6 +51,15 @@ final class Changes {
     return change.hasChangeRollout()
         ? change.getChangeRollout().getAction() == RolloutAction.ROLLOUT_ACTION_ABORT
         : !change.hasSetHoldPolicy();
+  }
+
+  /** Returns those of the write's {@code changedHashes} that one of its conditions tests. */
+  static LongSet selectTestedHashes(WriteRequest request, long[] changedHashes) {
+    LongSet tested = new LongOpenHashSet();
+    for (Condition condition : request.getConditionsList()) {
+      tested.add(KeyHash.of(KeyHash.EVIDENCE, condition.getKey()));
+    }
+    return LongOpenHashSet.toSet(Arrays.stream(changedHashes).filter(tested::contains));
   }
 
   static long getHash(Change change) {

@@ -43,6 +43,7 @@ final class EvidenceRows {
   // By kind. Excludes the queued tombstones whose keys have been written again.
   final int[] tombstoneCounts = new int[KIND_COUNT];
   boolean lacksValues;
+  SystemRecordIndex systemRecords = new SystemRecordIndex();
 
   EvidenceRows(int... expectedSizes) {
     for (int kind = 0; kind < KIND_COUNT; kind++) {
@@ -60,6 +61,7 @@ final class EvidenceRows {
     copy.deployments.putAll(deployments);
     copy.newestTombstoneRevision = newestTombstoneRevision;
     copy.newestDefinitionRevision = newestDefinitionRevision;
+    copy.systemRecords = systemRecords;
     copy.lacksValues = true;
     return copy;
   }
@@ -87,6 +89,8 @@ final class EvidenceRows {
     boolean isTombstone = record.isTombstone(hash);
     if (KeyHash.getKind(hash) != KeyHash.EVIDENCE) {
       newestDefinitionRevision = Math.max(newestDefinitionRevision, record.version());
+    } else {
+      systemRecords.indexRecord(record);
     }
     records[KeyHash.getKind(hash)].put(hash, encoded);
     if (KeyHash.getKind(hash) == KeyHash.FUNCTION) {

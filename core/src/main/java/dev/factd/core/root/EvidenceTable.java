@@ -24,6 +24,7 @@ public final class EvidenceTable {
   private final ByteWriter writer = new ByteWriter();
   private final AtomicLongArray recentChanges = new AtomicLongArray(RECENT_CHANGE_COUNT);
   private final AtomicLong changeCount = new AtomicLong();
+  private final AtomicLong guardChangeCount = new AtomicLong();
   private volatile EvidenceRows rows = new EvidenceRows(0, 0, 0);
   private volatile long revision;
   private volatile long droppedThrough;
@@ -184,6 +185,15 @@ public final class EvidenceTable {
     return rows.queuedTombstoneCount;
   }
 
+  public SystemRecordIndex getSystemRecords() {
+    return rows.systemRecords;
+  }
+
+  /** Increases after a guard may have ended. */
+  public long getGuardChangeCount() {
+    return guardChangeCount.get();
+  }
+
   /** Counts key changes. Every counted change is visible. */
   public long getChangeCount() {
     return changeCount.get();
@@ -208,6 +218,9 @@ public final class EvidenceTable {
 
   void setRevision(long revision) {
     this.revision = revision;
+    if (rows.systemRecords.finishRevision()) {
+      guardChangeCount.incrementAndGet();
+    }
   }
 
   void setClockMillis(long millis) {
@@ -242,6 +255,7 @@ public final class EvidenceTable {
 
   void replaceRows(EvidenceRows replacement) {
     rows = replacement;
+    guardChangeCount.incrementAndGet();
     changeCount.addAndGet(RECENT_CHANGE_COUNT);
   }
 }

@@ -216,6 +216,9 @@ final class RootLeader {
     }
     LongOpenHashSet hashes = new LongOpenHashSet();
     for (LoggedWrite write : writes) {
+      if (write.getRequest().hasStage()) {
+        return true;
+      }
       for (Change change : write.getRequest().getChangesList()) {
         if ((change.hasPut() || change.hasDeleteEvidence())
             && !hashes.add(Changes.getHash(change))) {

@@ -37,8 +37,12 @@ final class RootState {
   /** See {@code RootEntry.format_version}. */
   static final int FORMAT_VERSION = 4;
 
-  /** The effects of one entry. {@code responses} is parallel to its writes. */
-  record Applied(LongArrayList changedHashes, List<WriteResponse> responses) {}
+  /**
+   * The effects of one entry. The lists are parallel to its writes, and a request includes its
+   * staged changes.
+   */
+  record Applied(
+      LongArrayList changedHashes, List<WriteRequest> requests, List<WriteResponse> responses) {}
 
   /** A row, and the index in the entry of the write that produced it. */
   private record StagedRow(RootRecord row, int writeIndex) {}
@@ -92,9 +96,16 @@ final class RootState {
       applyRolloutStep(revision, entry.getRolloutStep());
     }
     List<WriteResponse> responses = new ArrayList<>(entry.getWritesCount());
+    List<WriteRequest> requests = new ArrayList<>(entry.getWritesCount());
     for (LoggedWrite write : entry.getWritesList()) {
-      WriteResponse response = history.findResult(write.getRequest().getId());
-      responses.add(response != null ? response : applyWrite(revision, write, responses.size()));
+      WriteRequest request = write.getRequest();
+      WriteResponse response = history.findResult(request.getId());
+      if (response == null) {
+        request = request.hasStage() ? StagedWrites.expandWrite(request, this::getRow) : request;
+        response = applyWrite(revision, request, write.getHeldMs(), responses.size());
+      }
+      requests.add(request);
+      responses.add(response);
     }
     overwrittenIndexes.or(overwriteDetector.findOverwrittenIndexes());
     overwriteDetector = new OverwriteDetector();
@@ -132,7 +143,7 @@ final class RootState {
     confirmedRevision = Math.max(confirmedRevision, entry.getStableRevision());
     table.dropTombstones(entry.getDropTombstonesThrough());
     table.setRevision(revision);
-    return new Applied(changedHashes, responses);
+    return new Applied(changedHashes, requests, responses);
   }
 
   private void applyExpiry(long revision, Expiry expiry) {
@@ -191,11 +202,11 @@ final class RootState {
     table.setRevision(epoch);
   }
 
-  private WriteResponse applyWrite(long revision, LoggedWrite write, int writeIndex) {
-    WriteRequest request = write.getRequest();
+  private WriteResponse applyWrite(
+      long revision, WriteRequest request, int heldMillis, int writeIndex) {
     WriteId id = request.getId();
     WriteResponse.Builder response =
-        WriteResponse.newBuilder().setRevision(revision).setHeldMs(write.getHeldMs());
+        WriteResponse.newBuilder().setRevision(revision).setHeldMs(heldMillis);
     long[] hashes =
         request.getChangesList().stream()
             .mapToLong(isFormatOne ? Changes::getFormatOneHash : Changes::getHash)
@@ -212,6 +223,9 @@ final class RootState {
     }
     history.fenceAbandonedWrites(request, hashes, revision);
     if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED) {
+      if (request.getKeepsUnchangedVersions()) {
+        conditionalHashes.addAll(Changes.selectTestedHashes(request, hashes));
+      }
       for (int index = 0; index < hashes.length; index++) {
         long hash = hashes[index];
         // An invalidation replaces nothing, so it commutes with an earlier write that it overtakes.
@@ -220,7 +234,7 @@ final class RootState {
           overwrittenIndexes.set(writeIndex);
           continue;
         }
-        if (request.getConditionsCount() > 0) {
+        if (request.getConditionsCount() > 0 && !request.getKeepsUnchangedVersions()) {
           conditionalHashes.add(hash);
         }
         RootRecord next = applyChange(revision, request.getChanges(index), hash);
@@ -287,6 +301,10 @@ final class RootState {
         response.setOutcome(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED).setFailedIndex(index);
         return;
       }
+    }
+    if (request.hasStage()) {
+      response.setOutcome(WriteOutcome.WRITE_OUTCOME_INVALID_STAGE);
+      return;
     }
     Long2ObjectOpenHashMap<String> keysByHash = new Long2ObjectOpenHashMap<>(hashes.length);
     int policyCount = holdPolicies.size();

@@ -97,6 +97,16 @@ public final class MetricsExporter {
                     Tags.of("group", "shard-" + shard),
                     true,
                     "The cluster has this shard"));
+    status
+        .getSourcesList()
+        .forEach(
+            source ->
+                addFlag(
+                    "source_up",
+                    Tags.of("source", source.getName()),
+                    source.getHasHeartbeat(),
+                    "The source's heartbeat has not expired"));
+    addGauge("guards", tags, status.getGuardsCount(), "Evidence prefixes that are being loaded");
     addReplica("root", status.getRoot());
     status.getShardsList().forEach(this::addShard);
     addLookups(status.getLookups());

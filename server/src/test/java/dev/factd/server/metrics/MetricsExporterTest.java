@@ -23,6 +23,7 @@ final class MetricsExporterTest {
           functions { function: "say \\"hi\\"\\n" stale_count: 5 oldest_stale_ms: 250 }
           subscriptions { name: "audit" lag_count: 40 } } }
       shards { shard: 3 }
+      sources { name: "erp" }
       lookups { valid_count: 7 latency { bucket_limits_micros: 500 bucket_counts: [5, 2] } }
       """;
 
@@ -34,6 +35,7 @@ final class MetricsExporterTest {
             "factd_shard_exists{group=\"shard-0\"} 1.0",
             "factd_shard_exists{group=\"shard-5\"} 1.0",
             "factd_disk_stalled 1.0",
+            "factd_source_up{source=\"erp\"} 0.0",
             "factd_lookups_total{status=\"VALID\"} 7.0",
             "factd_lookup_duration_seconds_bucket{le=\"5.0E-4\"} 5",
             "factd_lookup_duration_seconds_bucket{le=\"+Inf\"} 7",

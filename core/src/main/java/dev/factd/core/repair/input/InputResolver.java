@@ -13,6 +13,7 @@ import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.memory.MemoryLevel;
 import dev.factd.core.repair.index.DependencyIndex;
 import dev.factd.core.root.RootRecord;
+import dev.factd.core.root.SystemRecordIndex;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ShardMessage;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
@@ -77,7 +78,8 @@ public final class InputResolver {
 
   /**
    * Returns null for a fact of which this node has no current copy. Throws UNAVAILABLE for evidence
-   * while the node loads a snapshot of it, and {@link ImportRefusedException} for a fact.
+   * while the node loads a snapshot of it, {@link GuardedInputException} for guarded evidence, and
+   * {@link ImportRefusedException} for a fact.
    */
   public @Nullable ResolvedInput resolveInput(InputRef input) {
     if (!input.isFact()) {
@@ -122,6 +124,11 @@ public final class InputResolver {
   private ResolvedInput readEvidence(InputRef input) {
     long absentVersion = term.evidence().getAbsentVersion();
     RootRecord row = term.evidence().getRecord(input.getHash());
+    // After the read: a guard is visible before any row that a later revision writes under it.
+    SystemRecordIndex guards = term.evidence().getSystemRecords();
+    if (guards.hasGuard() && guards.findGuardedPrefix(input.getKeyText()) != null) {
+      throw new GuardedInputException();
+    }
     if (row == null) {
       return new ResolvedInput(input.withVersion(absentVersion, true), 0, ByteString.EMPTY, null);
     }

@@ -1,0 +1,90 @@
+package dev.factd.core.root;
+
+import com.google.common.base.Strings;
+import com.google.protobuf.ByteString;
+import dev.factd.protocol.SystemKeys;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The guards and sources among the evidence records, which a hash table cannot list by prefix. The
+ * node loop writes it.
+ */
+public final class SystemRecordIndex {
+  private static final ByteString SYSTEM_PREFIX = ByteString.copyFromUtf8(SystemKeys.PREFIX);
+
+  private final NavigableSet<String> guardedPrefixes = new ConcurrentSkipListSet<>();
+  private final NavigableSet<String> sourceNames = new TreeSet<>();
+  // The guards that the revision being applied deletes.
+  private final Set<String> endingGuards = new HashSet<>();
+  private volatile boolean hasGuard;
+
+  /** Any thread may call it. */
+  public boolean hasGuard() {
+    return hasGuard;
+  }
+
+  /** Returns a guarded prefix of {@code key}, or null. Any thread may call it. */
+  public @Nullable String findGuardedPrefix(String key) {
+    String candidate = guardedPrefixes.floor(key);
+    while (candidate != null && !key.startsWith(candidate)) {
+      candidate = guardedPrefixes.floor(Strings.commonPrefix(candidate, key));
+    }
+    return candidate;
+  }
+
+  /** Any thread may call it. */
+  public Set<String> getGuardedPrefixes() {
+    return Collections.unmodifiableSet(guardedPrefixes);
+  }
+
+  /** Runs on the node loop. */
+  public Set<String> getSourceNames() {
+    return Collections.unmodifiableSet(sourceNames);
+  }
+
+  void indexRecord(RootRecord record) {
+    if (!record.key().startsWith(SYSTEM_PREFIX)) {
+      return;
+    }
+    String key = record.key().toStringUtf8();
+    if (key.startsWith(SystemKeys.GUARD_PREFIX)) {
+      String prefix = key.substring(SystemKeys.GUARD_PREFIX.length());
+      if (record.isDeleted()) {
+        endingGuards.add(prefix);
+      } else {
+        guardedPrefixes.add(prefix);
+        hasGuard = true;
+      }
+    } else if (key.startsWith(SystemKeys.SOURCE_PREFIX)) {
+      String suffix = key.substring(SystemKeys.SOURCE_PREFIX.length());
+      if (suffix.endsWith(SystemKeys.SOURCE_STATE_SUFFIX)) {
+        String name = suffix.substring(0, suffix.lastIndexOf('/'));
+        if (record.isDeleted()) {
+          sourceNames.remove(name);
+        } else {
+          sourceNames.add(name);
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether a guard has ended. That waits until readers can see all other rows of the
+   * revision that deletes it.
+   */
+  boolean finishRevision() {
+    if (endingGuards.isEmpty()) {
+      return false;
+    }
+    endingGuards.forEach(guardedPrefixes::remove);
+    endingGuards.clear();
+    hasGuard = !guardedPrefixes.isEmpty();
+    return true;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.factd.protocol;
+
+/** The evidence keys that have a meaning to factd. They are written and read like any other. */
+public final class SystemKeys {
+  public static final String PREFIX = "factd/";
+
+  /**
+   * While the record with this prefix plus P exists, no repair reads evidence with the prefix P.
+   * Its value says why.
+   */
+  public static final String GUARD_PREFIX = PREFIX + "guard/";
+
+  /** The parts of staged writes; see {@link Stage}. */
+  public static final String STAGE_PREFIX = PREFIX + "stage/";
+
+  /** The records of a source have this prefix, its name and a slash. */
+  public static final String SOURCE_PREFIX = PREFIX + "source/";
+
+  /** A source exists if it has a record with this suffix. */
+  public static final String SOURCE_STATE_SUFFIX = "/state";
+
+  private SystemKeys() {}
+
+  public static String getGuardKey(String prefix) {
+    return GUARD_PREFIX + prefix;
+  }
+
+  public static String getStageKey(long stageId, int partIndex) {
+    return STAGE_PREFIX + Long.toUnsignedString(stageId) + "/" + partIndex;
+  }
+
+  public static String getSourceStateKey(String source) {
+    return SOURCE_PREFIX + source + SOURCE_STATE_SUFFIX;
+  }
+
+  /** Its value is the LSN at which the source continues after a restart. */
+  public static String getSourcePositionKey(String source) {
+    return SOURCE_PREFIX + source + "/position";
+  }
+
+  /** Its value is the LSN through which factd has the source's transactions. */
+  public static String getSourceLsnKey(String source) {
+    return SOURCE_PREFIX + source + "/lsn";
+  }
+
+  /** It expires when the source stops or lags. */
+  public static String getSourceHeartbeatKey(String source) {
+    return SOURCE_PREFIX + source + "/heartbeat";
+  }
+
+  public static String getSourceErrorKey(String source) {
+    return SOURCE_PREFIX + source + "/error";
+  }
+}

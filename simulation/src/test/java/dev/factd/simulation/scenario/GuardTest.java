@@ -1,0 +1,82 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
+import static dev.factd.protocol.RepairState.REPAIR_STATE_INPUT_GUARDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.protocol.Change;
+import dev.factd.protocol.GuardStatus;
+import dev.factd.protocol.SystemKeys;
+import dev.factd.simulation.consensus.Disk;
+import dev.factd.simulation.model.Key;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No repair reads evidence with a guarded prefix. */
+class GuardTest {
+  private static final String GUARD_KEY = SystemKeys.getGuardKey("cost/");
+
+  /** After a second, a status row has replaced each task. */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 5_000})
+  void readersStayStaleUntilTheGuardEnds(int durationMillis) {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence("cost/1", 1);
+      context.defineFact("landed", Key.ofEvidence("cost/1"));
+      context.defineFact("quote", Key.ofFact("landed"));
+      context.defineFact("other", Key.ofEvidence("rate"));
+      context.startWorker();
+      context.waitUntilValid("quote");
+
+      context.putEvidence(GUARD_KEY, 1);
+      context.putEvidence("cost/1", 2);
+      context.defineFact("new", Key.ofEvidence("cost/absent"));
+      context.putEvidence("rate", 2);
+      context.runFor(durationMillis);
+
+      context.waitUntilValid("other");
+      assertThat(context.lookupFact(1, "quote").getStatus()).isEqualTo(FACT_STATUS_STALE);
+      assertThat(context.explainFact("landed").getRepairState())
+          .isEqualTo(REPAIR_STATE_INPUT_GUARDED);
+      assertThat(context.explainFact("new").getRepairState()).isEqualTo(REPAIR_STATE_INPUT_GUARDED);
+      assertThat(context.getStatus(2).getGuardsList())
+          .map(GuardStatus::getPrefix)
+          .containsExactly("cost/");
+
+      endGuard(context);
+
+      context.runFor(500);
+      assertThat(context.cluster.getHistory().getNotices("quote")).hasSize(2);
+      assertThat(context.cluster.getHistory().getNotices("new")).hasSize(1);
+    }
+  }
+
+  @Test
+  void guardOutlastsElectionsAndARestartFromASnapshot() {
+    try (TestCluster context = new TestCluster(1, 1)) {
+      context.putEvidence(GUARD_KEY, 1);
+      context.defineFact("quote", Key.ofEvidence("cost/1"));
+      context.startWorker();
+      for (int value = 0; value < 200; value++) {
+        context.putEvidence("cost/1", value);
+      }
+      context.restartWithDisk(2, new Disk());
+      context.waitUntilReady(2);
+      context.electLeader(TestCluster.SHARD_GROUP, 0);
+      context.runFor(500);
+      context.electLeader(TestCluster.SHARD_GROUP, 2);
+      context.runFor(3_000);
+      assertThat(context.explainFact("quote").getRepairState())
+          .isEqualTo(REPAIR_STATE_INPUT_GUARDED);
+
+      endGuard(context);
+
+      context.waitUntilValid("quote");
+    }
+  }
+
+  private static void endGuard(TestCluster context) {
+    context.writeChange(Change.newBuilder().setDeleteEvidence(GUARD_KEY).build());
+  }
+}

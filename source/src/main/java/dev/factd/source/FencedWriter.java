@@ -1,0 +1,192 @@
+package dev.factd.source;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import dev.factd.client.FactdClient;
+import dev.factd.protocol.Condition;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.Lsns;
+import dev.factd.protocol.Revisions;
+import dev.factd.protocol.SystemKeys;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes evidence together with the source's LSN, one write at a time. Each is conditional on the
+ * state record, which a newer instance replaces, and on the previous LSN, which a recovery of factd
+ * may lose. After any exception, the caller must {@link #claimSource} again.
+ */
+final class FencedWriter {
+  /** The LSN of a source that has not finished its snapshot. */
+  static final long NO_LSN = 0;
+
+  private static final int MAX_ERROR_LENGTH = 2000;
+
+  /** How a write treats the facts that depend on its records. */
+  enum Mode {
+    /** It may be held while they are repaired. An unchanged record keeps its version. */
+    COALESCED,
+    /** Like COALESCED, but is never held, because more changes wait. */
+    IMMEDIATE,
+    /** It is never held, and every record gets a new version. */
+    RELOAD
+  }
+
+  private record RunningWrite(
+      CompletableFuture<WriteResponse> response, long lsn, boolean hasState) {}
+
+  private final FactdClient client;
+  private final SourceConfig config;
+  private final String stateKey;
+  private final String positionKey;
+  private SourceState state = new SourceState(UUID.randomUUID().toString(), 0, "", Schema.NONE);
+  private boolean isStateChanged;
+  private long stateVersion;
+  private long lsn;
+  private long lsnVersion;
+  private @Nullable RunningWrite runningWrite;
+
+  FencedWriter(FactdClient client, SourceConfig config) {
+    this.client = client;
+    this.config = config;
+    this.stateKey = SystemKeys.getSourceStateKey(config.name);
+    this.positionKey = SystemKeys.getSourcePositionKey(config.name);
+  }
+
+  /** Fences every earlier write, also one of this instance whose outcome is unknown. */
+  void claimSource() {
+    runningWrite = null;
+    EvidenceRecord record = client.get(stateKey);
+    SourceState stored = SourceState.decodeRecord(record);
+    boolean isOwner = stored.instance().equals(state.instance());
+    if (!isOwner && state.generation() > 0 && stored.generation() >= state.generation()) {
+      throw new FencedException(config.name);
+    }
+    long generation = Math.max(state.generation(), stored.generation() + (isOwner ? 0 : 1));
+    state = new SourceState(state.instance(), generation, stored.timeline(), stored.schema());
+    isStateChanged = false;
+    stateVersion = getRevision(client.compareAndSet(stateKey, record.getVersion(), state.encode()));
+    EvidenceRecord lsnRecord = client.get(positionKey);
+    lsnVersion = lsnRecord.getVersion();
+    lsn = lsnVersion == 0 ? NO_LSN : Lsns.parseLsn(lsnRecord.getValue().toStringUtf8());
+  }
+
+  static ByteString encodeLsn(long lsn) {
+    return ByteString.copyFromUtf8(Lsns.formatLsn(lsn));
+  }
+
+  SourceState getState() {
+    return state;
+  }
+
+  /** The next write stores both. */
+  void setOrigin(String timeline, Schema schema) {
+    SourceState next = state.withOrigin(timeline, schema);
+    isStateChanged |= !next.equals(state);
+    state = next;
+  }
+
+  /** Returns the LSN of the last write that factd has acknowledged. */
+  long getLsn() {
+    return lsn;
+  }
+
+  /** Returns the revision of that write. */
+  long getLastRevision() {
+    return lsnVersion;
+  }
+
+  boolean isIdle() throws InterruptedException {
+    if (runningWrite != null && runningWrite.response().isDone()) {
+      awaitWrite();
+    }
+    return runningWrite == null;
+  }
+
+  /** Waits for the previous write, and then sends {@code changes}, which it takes over. */
+  void startWrite(ChangeSet changes, long newLsn, Mode mode) throws InterruptedException {
+    awaitWrite();
+    changes.setValue(positionKey, encodeLsn(newLsn));
+    if (isStateChanged) {
+      changes.setValue(stateKey, state.encode());
+    }
+    WriteRequest.Builder builder =
+        createRequest(changes)
+            .addConditions(Condition.newBuilder().setKey(positionKey).setVersion(lsnVersion))
+            .setKeepsUnchangedVersions(mode != Mode.RELOAD);
+    if (mode == Mode.COALESCED) {
+      config.maxHoldMillis.ifPresent(builder::setMaxHoldMs);
+    } else {
+      builder.setMaxHoldMs(0);
+    }
+    WriteRequest request = builder.build();
+    boolean isLarge =
+        request.getChangesCount() > Limits.MAX_BATCH_COUNT
+            || request.getSerializedSize() > Limits.MAX_REQUEST_BYTES - Limits.MAX_KEY_BYTES;
+    CompletableFuture<WriteResponse> response =
+        isLarge
+            ? CompletableFuture.completedFuture(client.writeStaged(request))
+            : client.async().write(request);
+    runningWrite = new RunningWrite(response, newLsn, isStateChanged);
+    isStateChanged = false;
+  }
+
+  void awaitWrite() throws InterruptedException {
+    RunningWrite write = runningWrite;
+    if (write == null) {
+      return;
+    }
+    try {
+      lsnVersion = getRevision(write.response().get());
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    }
+    runningWrite = null;
+    lsn = write.lsn();
+    if (write.hasState()) {
+      stateVersion = lsnVersion;
+    }
+  }
+
+  /** Returns the value of a record after all writes that have started, or null. */
+  @Nullable ByteString readValue(String key) throws InterruptedException {
+    awaitWrite();
+    EvidenceRecord record = client.get(key);
+    return record.getVersion() == 0 ? null : record.getValue();
+  }
+
+  /** Stores {@code message} for {@code factd status}, if this instance has the source. */
+  void reportError(String message, boolean isStopping) throws InterruptedException {
+    if (stateVersion == 0) {
+      return;
+    }
+    awaitWrite();
+    ChangeSet changes = new ChangeSet();
+    changes.setValue(
+        SystemKeys.getSourceErrorKey(config.name),
+        ByteString.copyFromUtf8(Ascii.truncate(message, MAX_ERROR_LENGTH, "...")));
+    if (isStopping) {
+      changes.setValue(SystemKeys.getSourceHeartbeatKey(config.name), null);
+    }
+    client.write(createRequest(changes).setMaxHoldMs(0).build());
+  }
+
+  private WriteRequest.Builder createRequest(ChangeSet changes) {
+    return WriteRequest.newBuilder()
+        .addAllChanges(changes.getChanges())
+        .addConditions(Condition.newBuilder().setKey(stateKey).setVersion(stateVersion));
+  }
+
+  private static long getRevision(WriteResponse response) {
+    if (response.getOutcome() != WriteOutcome.WRITE_OUTCOME_APPLIED) {
+      throw new RestartException("another instance or a recovery has changed the position", false);
+    }
+    return Revisions.getEntryRevision(response);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.factd.source;
+
+import dev.factd.client.FactdClient;
+import dev.factd.client.FactdException;
+import dev.factd.client.PermanentException;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Mirrors PostgreSQL tables as evidence: a snapshot, and then each transaction atomically. */
+public final class PostgresSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSource.class);
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  /**
+   * The SQLSTATEs of: authorization, a missing database, a privilege, a table name's syntax, a lack
+   * of slots, and an unsupported feature.
+   */
+  private static final List<String> PERMANENT_STATE_PREFIXES =
+      List.of("28", "3D000", "42501", "4260", "53400", "0A000");
+
+  private final FactdClient client;
+  private final SourceConfig config;
+  private final FencedWriter writer;
+  private @Nullable String snapshotCause;
+
+  /** With {@code isSnapshotRequested}, it starts with a snapshot although it may not need one. */
+  public PostgresSource(FactdClient client, SourceConfig config, boolean isSnapshotRequested) {
+    this.client = client;
+    this.config = config;
+    this.writer = new FencedWriter(client, config);
+    this.snapshotCause = isSnapshotRequested ? "--snapshot is set" : null;
+  }
+
+  /**
+   * Runs until the thread is interrupted, and retries through outages of PostgreSQL and factd.
+   *
+   * @throws SourceException if it cannot continue with the right evidence
+   */
+  public void run() throws IOException, InterruptedException {
+    while (true) {
+      try {
+        runSession();
+      } catch (FencedException e) {
+        throw e;
+      } catch (SourceException | PermanentException e) {
+        reportError(e, true);
+        throw e;
+      } catch (RestartException e) {
+        if (e.needsSnapshot()) {
+          snapshotCause = e.getMessage();
+        }
+        LOGGER.warn("The source starts again: {}", e.getMessage());
+      } catch (FactdException e) {
+        LOGGER.warn("The source waits for factd: {}", e.getMessage());
+      } catch (SQLException e) {
+        String state = Objects.requireNonNullElse(e.getSQLState(), "");
+        boolean isPermanent = PERMANENT_STATE_PREFIXES.stream().anyMatch(state::startsWith);
+        reportError(e, isPermanent);
+        if (isPermanent) {
+          throw new SourceException("PostgreSQL refuses the source: " + e.getMessage());
+        }
+        LOGGER.warn("The source waits for PostgreSQL: {}", e.getMessage());
+      }
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+
+  private void runSession() throws SQLException, IOException, InterruptedException {
+    try (Database control = Database.connect(config, QUERY_TIMEOUT)) {
+      // An instance with a mistake in its configuration stops here, and fences no running one.
+      Catalog catalog = new Catalog(control, config);
+      catalog.checkServer();
+      List<SourceTable> tables = catalog.publishTables();
+      try (Database replication = Database.connectForReplication(config)) {
+        writer.claimSource();
+        ReplicationSlot slot = new ReplicationSlot(control, replication, config);
+        SourceSession session = new SourceSession(client, config, writer, catalog, slot);
+        session.ensureSnapshot(tables, snapshotCause);
+        snapshotCause = null;
+        session.followStream(tables);
+      }
+    }
+  }
+
+  private void reportError(Exception error, boolean isStopping) throws InterruptedException {
+    try {
+      writer.reportError(String.valueOf(error.getMessage()), isStopping);
+    } catch (FactdException | RestartException e) {
+      LOGGER.warn("Cannot store the source's error in factd: {}", e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.factd.source;
+
+import com.google.common.base.Strings;
+import com.google.protobuf.ByteString;
+import dev.factd.client.FactdClient;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.SystemKeys;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces all evidence with some prefixes, in any number of writes, for a snapshot or a TRUNCATE.
+ * Guards keep the facts that read them from being VALID until the last write. If the source fails
+ * before that, the guards and the LSN stay, so the next session repeats the reload.
+ */
+final class PrefixReload {
+  private final FactdClient client;
+  private final FencedWriter writer;
+  private final ByteString guardValue;
+  private final long lsn;
+  // By prefix, the last revision before its new rows. A record that is not newer is gone.
+  private final Map<String, Long> startRevisions = new HashMap<>();
+  private ChangeSet chunk = new ChangeSet();
+  private boolean hasOldRecords;
+
+  /** {@code lsn} is the source's position until the reload has finished. */
+  PrefixReload(FactdClient client, FencedWriter writer, String description, long lsn) {
+    this.client = client;
+    this.writer = writer;
+    this.guardValue = ByteString.copyFromUtf8(description);
+    this.lsn = lsn;
+  }
+
+  /** Starts to replace {@code prefixes}. For one that is included already, it starts again. */
+  void addPrefixes(List<String> prefixes) throws InterruptedException {
+    for (String prefix : prefixes) {
+      setValue(SystemKeys.getGuardKey(prefix), guardValue);
+    }
+    flushChunk();
+    // A new version makes the readers STALE. Its equal value later spares their functions a run.
+    for (Iterator<EvidenceRecord> records = scanPrefixes(prefixes); records.hasNext(); ) {
+      EvidenceRecord record = records.next();
+      if (findPrefix(prefixes, record.getKey()) != null) {
+        hasOldRecords = true;
+        setValue(record.getKey(), record.getValue());
+      }
+    }
+    flushChunk();
+    prefixes.forEach(prefix -> startRevisions.put(prefix, writer.getLastRevision()));
+  }
+
+  boolean hasPrefix(String prefix) {
+    return startRevisions.containsKey(prefix);
+  }
+
+  /** Returns the changes that have not been sent. */
+  ChangeSet getChunk() {
+    return chunk;
+  }
+
+  void setValue(String key, @Nullable ByteString value) throws InterruptedException {
+    chunk.setValue(key, value);
+    if (chunk.isFull()) {
+      sendChunk();
+    }
+  }
+
+  /** Deletes the rows that are gone. One write then has {@code changes} and lifts the guards. */
+  void finishReload(ChangeSet changes, long endLsn) throws InterruptedException {
+    flushChunk();
+    Collection<String> prefixes = startRevisions.keySet();
+    if (hasOldRecords) {
+      for (Iterator<EvidenceRecord> records = scanPrefixes(prefixes); records.hasNext(); ) {
+        EvidenceRecord record = records.next();
+        String prefix = findPrefix(prefixes, record.getKey());
+        if (prefix != null
+            && record.getVersion() <= Objects.requireNonNull(startRevisions.get(prefix))) {
+          setValue(record.getKey(), null);
+        }
+      }
+      flushChunk();
+    }
+    prefixes.forEach(prefix -> changes.setValue(SystemKeys.getGuardKey(prefix), null));
+    writer.startWrite(changes, endLsn, FencedWriter.Mode.IMMEDIATE);
+    writer.awaitWrite();
+  }
+
+  private void sendChunk() throws InterruptedException {
+    writer.startWrite(chunk, lsn, FencedWriter.Mode.RELOAD);
+    chunk = new ChangeSet();
+  }
+
+  private void flushChunk() throws InterruptedException {
+    sendChunk();
+    writer.awaitWrite();
+  }
+
+  /** A scan visits all evidence whatever its prefix, so one serves all prefixes. */
+  private Iterator<EvidenceRecord> scanPrefixes(Collection<String> prefixes) {
+    return client.scanEvidence(prefixes.stream().reduce(Strings::commonPrefix).orElseThrow());
+  }
+
+  private static @Nullable String findPrefix(Collection<String> prefixes, String key) {
+    for (String prefix : prefixes) {
+      if (key.startsWith(prefix)) {
+        return prefix;
+      }
+    }
+    return null;
+  }
+}
