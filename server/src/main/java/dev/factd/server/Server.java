@@ -115,7 +115,7 @@ final class Server {
       LocalReplicas<?> consensus = createConsensus(directory.getPath(), transport);
       Node node = startNode(directory, layoutFile, loops, transport, consensus);
       PendingRestore.answerProposals(transport, node::getRestoreRevision);
-      startClientInterfaces(node, directory, transport);
+      startClientInterfaces(node, loops, directory, transport);
       recoveryMarker.recordStart();
       if (!options.formatRecoveryFlag().isEmpty()) {
         EpochAnnouncer.announceWhenStable(node);
@@ -204,10 +204,12 @@ final class Server {
     }
   }
 
-  private void startClientInterfaces(Node node, DataDirectory directory, PeerTransport transport)
+  private void startClientInterfaces(
+      Node node, EventLoops loops, DataDirectory directory, PeerTransport transport)
       throws IOException, GeneralSecurityException {
     new GrpcServer(
             getBindAddress(ownNode.getClientAddress()),
+            loops,
             node,
             transport.getClusterUid()::getValue,
             node::getTermHistory,

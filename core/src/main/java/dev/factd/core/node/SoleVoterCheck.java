@@ -60,8 +60,10 @@ final class SoleVoterCheck {
           + unconfirmedIds
           + "; start them, or remove them from --nodes if they were never added, or see --trust-disk for nodes that are gone";
     }
+    // A restored node, and one that has replaced the founder, rightly run with --address.
     if (config.initialNodes().isEmpty()
         && layout.getNodesCount() == 1
+        && layout.getRestoreRevision() == 0
         && Layouts.getFormerNodeIds(layout).isEmpty()) {
       return OLD_COPY_WARNING
           + "it names no other node, although this node runs with --address; start the other nodes, or use --nodes if the cluster has never had any";

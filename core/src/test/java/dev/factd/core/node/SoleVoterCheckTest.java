@@ -50,6 +50,8 @@ class SoleVoterCheckTest {
     SoleVoterCheck check = createCheck();
 
     assertThat(check.describeWait(createLayout(0))).contains("runs with --address");
+    assertThat(check.describeWait(createLayout(0).toBuilder().setRestoreRevision(9).build()))
+        .isNull();
     assertThat(check.describeWait(createLayout(0).toBuilder().addRemovedNodes(1).build())).isNull();
   }
 

@@ -2,7 +2,6 @@ package dev.factd.server.grpc;
 
 import com.google.protobuf.Message;
 import dev.factd.core.api.Cancellation;
-import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
@@ -55,14 +54,11 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.protocol.WriteResponses;
-import dev.factd.server.runtime.NettyEventLoop;
+import dev.factd.server.runtime.ConnectionLoop;
 import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.netty.util.concurrent.EventExecutor;
-import io.netty.util.concurrent.EventExecutorGroup;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -73,22 +69,20 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   private final NodeApi node;
   private final ResponseBudget budget = new ResponseBudget();
   private final ResponseBudget unaryBudget = new ResponseBudget();
-  private final ThreadLocal<ScheduledExecutorService> connectionLoop;
-  private final ThreadLocal<EventLoop> lookupLoop;
 
-  FactdService(NodeApi node, EventExecutorGroup ioLoops) {
+  FactdService(NodeApi node) {
     this.node = node;
-    this.connectionLoop = ThreadLocal.withInitial(() -> findCurrentLoop(ioLoops));
-    this.lookupLoop = ThreadLocal.withInitial(() -> new NettyEventLoop(findCurrentLoop(ioLoops)));
   }
 
   @Override
   public void write(WriteRequest request, StreamObserver<WriteResponse> observer) {
+    pinConnection();
     sendResult(node.write(request, getCancellation()), observer);
   }
 
   @Override
   public void get(GetRequest request, StreamObserver<GetResponse> observer) {
+    pinConnection();
     sendReadResult(node.getEvidence(request), observer);
   }
 
@@ -100,7 +94,8 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   @Override
   public void lookup(LookupRequest request, StreamObserver<LookupResponse> observer) {
     sendReadResult(
-        LookupCollector.lookupAll(node, request, lookupLoop.get(), getCancellation(), unaryBudget),
+        LookupCollector.lookupAll(
+            node, request, pinConnection().getThreadLoop(), getCancellation(), unaryBudget),
         observer);
   }
 
@@ -196,7 +191,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
     Cancellation cancellation = getCancellation();
     return new ResponseStream<>(
             observer,
-            connectionLoop.get(),
+            pinConnection(),
             budget,
             (WriteRequests requests) -> requests.getIsProbe() ? 0 : requests.getRequestsCount(),
             WriteResponses::getResponsesCount)
@@ -216,7 +211,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
     var stream =
         new ResponseStream<>(
             observer,
-            connectionLoop.get(),
+            pinConnection(),
             budget,
             (LookupRequest request) -> request.getIsProbe() ? 0 : request.getKeysCount(),
             LookupResponse::getResultsCount);
@@ -229,7 +224,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
 
   @Override
   public StreamObserver<WorkRequest> work(StreamObserver<WorkResponse> observer) {
-    return new ResponseStream<WorkRequest, WorkResponse>(observer, connectionLoop.get(), budget)
+    return new ResponseStream<WorkRequest, WorkResponse>(observer, moveConnectionToShards(), budget)
         .markAsPaced()
         .open(
             answerProbes(
@@ -239,7 +234,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   @Override
   public StreamObserver<ConsumeRequest> consume(StreamObserver<ConsumeResponse> observer) {
     return new ResponseStream<ConsumeRequest, ConsumeResponse>(
-            observer, connectionLoop.get(), budget)
+            observer, moveConnectionToShards(), budget)
         .markAsPaced()
         .open(
             answerProbes(
@@ -310,7 +305,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
     } else {
       node.lookup(
           request,
-          lookupLoop.get(),
+          ConnectionLoop.getCurrent().getThreadLoop(),
           cancellation,
           response ->
               stream.sendResponse(stream.isCongested() ? refuseResults(response) : response));
@@ -358,7 +353,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
                 observer.onError(Errors.toStatus(failure).asRuntimeException());
               }
             },
-            connectionLoop.get());
+            ConnectionLoop.getCurrent());
   }
 
   /** gRPC cancels a call's context at its deadline, and when the call or its connection ends. */
@@ -366,13 +361,16 @@ final class FactdService extends FactdGrpc.FactdImplBase {
     return Context.current()::isCancelled;
   }
 
-  static EventExecutor findCurrentLoop(EventExecutorGroup ioLoops) {
-    for (EventExecutor loop : ioLoops) {
-      if (loop.inEventLoop()) {
-        return loop;
-      }
-    }
-    throw new IllegalStateException("the call does not run on an I/O loop");
+  private static ConnectionLoop pinConnection() {
+    ConnectionLoop loop = ConnectionLoop.getCurrent();
+    loop.pinToClientThreads();
+    return loop;
+  }
+
+  private static ConnectionLoop moveConnectionToShards() {
+    ConnectionLoop loop = ConnectionLoop.getCurrent();
+    loop.moveToShards();
+    return loop;
   }
 
   private record StatelessSession<Q>(Consumer<Q> handler) implements Session<Q> {

@@ -5,7 +5,8 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.core.root.TermHistory;
 import dev.factd.protocol.Limits;
 import dev.factd.server.metrics.HealthProbe;
-import dev.factd.server.runtime.FairIoLoop;
+import dev.factd.server.runtime.ConnectionLoop;
+import dev.factd.server.runtime.EventLoops;
 import dev.factd.server.security.Authorizer;
 import io.grpc.BindableService;
 import io.grpc.Server;
@@ -15,11 +16,9 @@ import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -29,7 +28,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The client port. Handlers never block, so they run on its I/O threads. */
+/** The client port. Handlers never block, so they run on the loops of its connections. */
 public final class GrpcServer implements Closeable {
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
   private static final int DESCRIPTOR_DIVISOR = 2;
@@ -42,13 +41,6 @@ public final class GrpcServer implements Closeable {
 
   private static final int KEEPALIVE_TIMEOUT_SECONDS = 30;
 
-  /** Lookups run on these threads, so they bound the peak rate. See journal/lookup-path.md. */
-  private static final int MAX_IO_THREAD_COUNT = 8;
-
-  private final EventLoopGroup ioLoops =
-      FairIoLoop.createGroup(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_IO_THREAD_COUNT),
-          new DefaultThreadFactory("client-io"));
   private final InetSocketAddress address;
   private final Server server;
 
@@ -57,6 +49,7 @@ public final class GrpcServer implements Closeable {
    */
   public GrpcServer(
       InetSocketAddress address,
+      EventLoops loops,
       NodeApi node,
       LongSupplier clusterUid,
       Supplier<TermHistory> history,
@@ -70,8 +63,8 @@ public final class GrpcServer implements Closeable {
     server =
         NettyServerBuilder.forAddress(address)
             .channelFactory(GrpcServer::createListener)
-            .bossEventLoopGroup(ioLoops)
-            .workerEventLoopGroup(ioLoops)
+            .bossEventLoopGroup(loops.getNodeIoLoop())
+            .workerEventLoopGroup(loops.getConnectionLoops())
             .directExecutor()
             .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALL_COUNT)
@@ -83,15 +76,14 @@ public final class GrpcServer implements Closeable {
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .sslContext(sslContext)
-            .addService(MalformedRequestInterceptor.wrapService(new FactdService(node, ioLoops)))
+            .addService(MalformedRequestInterceptor.wrapService(new FactdService(node)))
             .addService(
                 MalformedRequestInterceptor.wrapService(new HealthService(new HealthProbe(node))))
             .addServices(
                 Stream.of(otherServices).map(MalformedRequestInterceptor::wrapService).toList())
             .addService(ProtoReflectionServiceV1.newInstance())
             .intercept(uploadLimiter)
-            .intercept(
-                new HistoryInterceptor(node, history, () -> FactdService.findCurrentLoop(ioLoops)))
+            .intercept(new HistoryInterceptor(node, history, ConnectionLoop::getCurrent))
             // The last interceptor runs first, so a relayed call keeps the epoch of its target.
             .intercept(new RecoveryEpochInterceptor(() -> history.get().epoch()))
             .intercept(relay)
@@ -135,7 +127,10 @@ public final class GrpcServer implements Closeable {
 
   @Override
   public void close() {
-    server.shutdownNow();
-    ioLoops.shutdownGracefully(50, 5_000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+    try {
+      server.shutdownNow().awaitTermination(5, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

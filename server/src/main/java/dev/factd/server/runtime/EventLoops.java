@@ -3,37 +3,53 @@ package dev.factd.server.runtime;
 import dev.factd.core.api.EventLoop;
 import dev.factd.transport.GroupThreads;
 import io.netty.channel.IoEventLoop;
-import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.EventExecutorGroup;
 import java.io.Closeable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** The threads that run a node's state machines. Each starts on first use. Thread-safe. */
+/**
+ * The threads that run a node's state machines and client connections. At low load there are two:
+ * one for the node loop and the clients, and one for the shards, workers and subscribers. Others
+ * start when the load needs them. See journal/event-loops.md. Thread-safe.
+ */
 public final class EventLoops implements Closeable {
-  private final IoEventLoop nodeIoLoop = new FairIoLoop(new DefaultThreadFactory("node"));
-  private final LoopTimer timer =
-      new LoopTimer(new DefaultEventExecutor(new DefaultThreadFactory("timer")));
+  private static final long CLIENT_POLL_INTERVAL_NANOS = 200_000;
+
+  private final LoopThread nodeThread = new LoopThread(new DefaultThreadFactory("node"), 0);
   private final ShardThreads shardThreads =
-      new ShardThreads(
-          Math.min(Runtime.getRuntime().availableProcessors(), GroupThreads.MAX_COUNT), timer);
-  private final EventLoop nodeLoop =
-      new NettyEventLoop(nodeIoLoop) {
+      new ShardThreads(Runtime.getRuntime().availableProcessors(), nodeThread);
+  private final ConnectionPool clientPool =
+      new ConnectionPool("client-io", nodeThread, CLIENT_POLL_INTERVAL_NANOS);
+  private final ConnectionPool workerPool =
+      new ConnectionPool("worker-io", shardThreads.getThread(0), ShardThreads.POLL_INTERVAL_NANOS);
+
+  /** Its own thread never starts. */
+  private final IoEventLoopGroup connectionLoops =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory()) {
         @Override
-        public void schedule(long delayNanos, Runnable task) {
-          timer.schedule(nodeIoLoop, delayNanos, () -> execute(task));
+        public IoEventLoop next() {
+          return new ConnectionLoop(clientPool, workerPool);
         }
       };
 
-  /** Returns the thread of the node loop, for the barrier connections. */
+  /** Returns the thread of the node loop, for the barrier connections and the client port. */
   public IoEventLoop getNodeIoLoop() {
-    return nodeIoLoop;
+    return nodeThread;
+  }
+
+  /** Returns a group that gives each channel a {@link ConnectionLoop} of its own. */
+  public IoEventLoopGroup getConnectionLoops() {
+    return connectionLoops;
   }
 
   EventLoop getNodeLoop() {
-    return nodeLoop;
+    return nodeThread.getEventLoop();
   }
 
   GroupThreads getShardThreads() {
@@ -46,10 +62,13 @@ public final class EventLoops implements Closeable {
 
   @Override
   public void close() {
-    List<EventExecutor> threads = new ArrayList<>(List.of(timer.preciseThread(), nodeIoLoop));
+    List<EventExecutorGroup> threads = new ArrayList<>(List.of(connectionLoops));
+    threads.addAll(clientPool.listStartedThreads());
+    threads.addAll(workerPool.listStartedThreads());
     threads.addAll(shardThreads.listStartedThreads());
-    for (EventExecutor thread : threads) {
-      thread.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
-    }
+    threads.stream()
+        .map(thread -> thread.shutdownGracefully(50, 5_000, TimeUnit.MILLISECONDS))
+        .toList()
+        .forEach(termination -> termination.awaitUninterruptibly());
   }
 }

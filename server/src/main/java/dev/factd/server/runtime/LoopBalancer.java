@@ -18,7 +18,7 @@ final class LoopBalancer {
   private static final double TARGET_UTILIZATION = 0.2;
 
   /** The time constant of the mean load, and the least time from an overload to a consolidation. */
-  private static final long SETTLING_NANOS = 500_000_000;
+  static final long SETTLING_NANOS = 500_000_000;
 
   /** One loop's thread and load. */
   static final class Assignment {

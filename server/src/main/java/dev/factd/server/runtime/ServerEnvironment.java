@@ -125,6 +125,9 @@ public final class ServerEnvironment implements Environment {
     if (message.hasShardMessage() && lane == Lane.CONTROL) {
       int groupId = LeaderDirectory.getGroupId(message.getShardMessage().getTargetShard());
       transport.sendToGroup(nodeId, groupId, lane, CHANNEL, message.toByteArray());
+    } else if ((message.hasWrites() || message.hasRepairReport()) && lane == Lane.CONTROL) {
+      transport.sendToGroup(
+          nodeId, LeaderDirectory.ROOT_GROUP, lane, CHANNEL, message.toByteArray());
     } else {
       transport.send(nodeId, lane, CHANNEL, message.toByteArray());
     }

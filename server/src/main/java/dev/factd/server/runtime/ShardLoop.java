@@ -4,6 +4,7 @@ import dev.factd.core.api.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardLoop implements EventLoop {
   private final ShardThreads threads;
-  private final LoopTimer timer;
   private final LoopBalancer.Assignment assignment;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
@@ -28,9 +28,8 @@ final class ShardLoop implements EventLoop {
   private final Queue<Runnable> endTasks = new ArrayDeque<>();
   private int urgentRunCount;
 
-  ShardLoop(ShardThreads threads, LoopTimer timer, LoopBalancer.Assignment assignment) {
+  ShardLoop(ShardThreads threads, LoopBalancer.Assignment assignment) {
     this.threads = threads;
-    this.timer = timer;
     this.assignment = assignment;
   }
 
@@ -44,6 +43,7 @@ final class ShardLoop implements EventLoop {
   public void executeUrgently(Runnable task) {
     urgentTasks.add(task);
     queueSlice();
+    getThread().endSleep();
   }
 
   @Override
@@ -53,7 +53,7 @@ final class ShardLoop implements EventLoop {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    timer.schedule(threads.getThread(assignment.getThreadIndex()), delayNanos, () -> execute(task));
+    var _ = getThread().schedule(() -> execute(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override
@@ -68,15 +68,19 @@ final class ShardLoop implements EventLoop {
 
   private void queueSlice() {
     if (!isSliceQueued.get() && isSliceQueued.compareAndSet(false, true)) {
-      threads.getThread(assignment.getThreadIndex()).execute(slice);
+      getThread().execute(slice);
     }
+  }
+
+  private LoopThread getThread() {
+    return threads.getThread(assignment.getThreadIndex());
   }
 
   private void runSlice() {
     long startNanos = System.nanoTime();
     for (Runnable task = pollTask(); task != null; task = pollTask()) {
       task.run();
-      if (System.nanoTime() - startNanos > FairIoLoop.TASK_QUANTUM_NANOS) {
+      if (System.nanoTime() - startNanos > LoopThread.TASK_QUANTUM_NANOS) {
         break;
       }
     }

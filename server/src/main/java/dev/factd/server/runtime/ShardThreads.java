@@ -3,7 +3,6 @@ package dev.factd.server.runtime;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.transport.GroupThreads;
-import io.netty.channel.IoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,21 +14,28 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /** The I/O threads of the shard loops. Each starts when the load first needs it. Thread-safe. */
 final class ShardThreads implements GroupThreads {
+  static final long POLL_INTERVAL_NANOS = 500_000;
+
+  /** The root group runs on the node loop, whose thread has this index. */
+  private static final int NODE_THREAD_INDEX = MAX_COUNT - 1;
+
+  private static final Map<Integer, Integer> ROOT_INDEX =
+      Map.of(LeaderDirectory.ROOT_GROUP, NODE_THREAD_INDEX);
+
   private final int threadCount;
-  private final LoopTimer timer;
   private final LoopBalancer balancer;
   private final Lock balancerLock = new ReentrantLock();
   private final ThreadFactory threadFactory = new DefaultThreadFactory("shard");
-  private final Map<Integer, IoEventLoop> threads = new ConcurrentHashMap<>();
+  private final Map<Integer, LoopThread> threads = new ConcurrentHashMap<>();
   private final Map<Integer, EventLoop> loopsByShard = new ConcurrentHashMap<>();
   private final Map<Integer, LoopBalancer.Assignment> assignmentsByGroup =
       new ConcurrentHashMap<>();
-  private volatile Map<Integer, Integer> threadIndexes = Map.of();
+  private volatile Map<Integer, Integer> threadIndexes = ROOT_INDEX;
   private volatile long balancedNanos = System.nanoTime();
 
-  ShardThreads(int threadCount, LoopTimer timer) {
-    this.threadCount = threadCount;
-    this.timer = timer;
+  ShardThreads(int coreCount, LoopThread nodeThread) {
+    threadCount = Math.min(coreCount, NODE_THREAD_INDEX);
+    threads.put(NODE_THREAD_INDEX, nodeThread);
     balancer = new LoopBalancer(threadCount);
   }
 
@@ -38,15 +44,17 @@ final class ShardThreads implements GroupThreads {
   }
 
   @Override
-  public IoEventLoop getThread(int index) {
-    IoEventLoop thread = threads.get(index % threadCount);
+  public LoopThread getThread(int index) {
+    int localIndex = index == NODE_THREAD_INDEX ? index : index % threadCount;
+    LoopThread thread = threads.get(localIndex);
     return thread != null
         ? thread
-        : threads.computeIfAbsent(index % threadCount, _ -> new FairIoLoop(threadFactory));
+        : threads.computeIfAbsent(
+            localIndex, _ -> new LoopThread(threadFactory, POLL_INTERVAL_NANOS));
   }
 
   @Override
-  public Collection<IoEventLoop> listStartedThreads() {
+  public Collection<LoopThread> listStartedThreads() {
     return threads.values();
   }
 
@@ -74,7 +82,7 @@ final class ShardThreads implements GroupThreads {
   }
 
   private void publishThreadIndexes() {
-    Map<Integer, Integer> indexes = new HashMap<>();
+    Map<Integer, Integer> indexes = new HashMap<>(ROOT_INDEX);
     assignmentsByGroup.forEach(
         (groupId, assignment) -> {
           if (assignment.getThreadIndex() != 0) {
@@ -87,6 +95,6 @@ final class ShardThreads implements GroupThreads {
   private EventLoop createLoop(int shard) {
     LoopBalancer.Assignment assignment = new LoopBalancer.Assignment();
     assignmentsByGroup.put(LeaderDirectory.getGroupId(shard), assignment);
-    return new ShardLoop(this, timer, assignment);
+    return new ShardLoop(this, assignment);
   }
 }

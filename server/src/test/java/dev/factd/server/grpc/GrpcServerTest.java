@@ -35,6 +35,7 @@ import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
+import dev.factd.server.runtime.EventLoops;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
 import io.grpc.CallOptions;
@@ -154,6 +155,7 @@ final class GrpcServerTest {
     server =
         new GrpcServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            resources.register(new EventLoops()),
             node,
             () -> clusterUid,
             () -> TermHistory.createWithoutTerms(recoveryEpoch, recoveryEpoch),

@@ -17,6 +17,7 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.protocol.WriteResponses;
+import dev.factd.server.runtime.EventLoops;
 import dev.factd.server.security.Authorizer;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -160,6 +161,7 @@ class HistoryCheckTest {
     GrpcServer server =
         new GrpcServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            resources.register(new EventLoops()),
             node,
             () -> 0,
             history::get,

@@ -8,6 +8,7 @@ import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.server.grpc.GrpcServer;
 import dev.factd.server.grpc.RelayInterceptor;
+import dev.factd.server.runtime.EventLoops;
 import dev.factd.server.security.Authorizer;
 import dev.factd.server.security.NodeCredentials;
 import java.io.Closeable;
@@ -39,6 +40,7 @@ final class FakeMembers implements Closeable {
         resources.register(
             new GrpcServer(
                 ANY_PORT,
+                resources.register(new EventLoops()),
                 node,
                 () -> clusterUid,
                 () -> TermHistory.createWithoutTerms(0, 0),

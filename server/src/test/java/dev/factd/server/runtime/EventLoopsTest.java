@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.EventLoop;
 import dev.factd.launcher.JavaProcess;
-import io.netty.util.concurrent.GlobalEventExecutor;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,7 +81,7 @@ final class EventLoopsTest {
 
   @Test
   void shardKeepsTheOrderOfItsTasksWhenItChangesItsThread() {
-    ShardThreads threads = new ShardThreads(2, new LoopTimer(GlobalEventExecutor.INSTANCE));
+    ShardThreads threads = new ShardThreads(2, new LoopThread(Thread::new, 0));
     Set<Thread> usedThreads = ConcurrentHashMap.newKeySet();
     List<List<Integer>> sequences = List.of(new ArrayList<>(), new ArrayList<>());
     List<Integer> expected = IntStream.range(0, 1_000).boxed().toList();

@@ -1,0 +1,133 @@
+package dev.factd.server.runtime;
+
+import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.Pacer;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.nio.NioIoHandler;
+import java.util.Queue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An I/O thread that runs event loops and connections. See journal/event-loops.md.
+ *
+ * <p>It polls its sockets between tasks. Netty's own runs tasks for up to 1 s first, so a task that
+ * resubmits itself in bounded steps would delay barrier messages for that long.
+ *
+ * <p>A wake-up costs more than most events. So a thread whose {@link Pacer} has no credit sleeps
+ * through events until its poll interval has passed, and then handles them in one iteration.
+ */
+final class LoopThread extends SingleThreadIoEventLoop {
+  static final long TASK_QUANTUM_NANOS = 200_000;
+
+  private final long pollIntervalNanos;
+  private final Pacer pacer;
+  private final EventLoop eventLoop = new NettyEventLoop(this);
+  private volatile @Nullable Thread sleepingThread;
+  private volatile boolean isSelecting;
+  private volatile long busyNanos;
+  private long quantumEndNanos;
+  private boolean hasRunTask;
+  private boolean hasWorked;
+
+  /** With a {@code pollIntervalNanos} of 0, every event wakes the thread. */
+  LoopThread(ThreadFactory threadFactory, long pollIntervalNanos) {
+    super(null, threadFactory, NioIoHandler.newFactory());
+    this.pollIntervalNanos = pollIntervalNanos;
+    pacer = new Pacer(pollIntervalNanos, System.nanoTime());
+  }
+
+  /** Returns a loop that runs only on this thread. */
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  /** Returns null if {@code tasks} is empty, or the sockets are due. Runs on this thread. */
+  @Nullable Runnable pollWithinQuantum(Queue<Runnable> tasks) {
+    return tasks.isEmpty() || isQuantumOver() ? null : tasks.poll();
+  }
+
+  private boolean isQuantumOver() {
+    return System.nanoTime() - quantumEndNanos > 0;
+  }
+
+  /** Returns the time that finished tasks and socket events have taken. */
+  long getBusyNanos() {
+    return busyNanos;
+  }
+
+  /** Netty would also write to the selector's descriptor while the thread runs or sleeps. */
+  @Override
+  public void execute(Runnable task) {
+    lazyExecute(task);
+    if (isSelecting) {
+      ioHandler().wakeup();
+    }
+  }
+
+  /** Ends a sleep, for an urgent task that the caller has queued. */
+  void endSleep() {
+    LockSupport.unpark(sleepingThread);
+  }
+
+  @Override
+  protected int runIo() {
+    if (pollIntervalNanos > 0 && hasWorked && !hasTasks()) {
+      hasWorked = false;
+      sleepUntilNextPoll();
+    }
+    // The handler checks for tasks after this write, and before it blocks.
+    isSelecting = true;
+    int eventCount = super.runIo();
+    isSelecting = false;
+    hasWorked |= eventCount > 0;
+    return eventCount;
+  }
+
+  private void sleepUntilNextPoll() {
+    long nowNanos = System.nanoTime();
+    long delayNanos = pacer.getDelayNanos(pollIntervalNanos, nowNanos);
+    if (delayNanos > 0) {
+      sleepingThread = Thread.currentThread();
+      if (!hasTasks()) {
+        LockSupport.parkNanos(delayNanos);
+      }
+      sleepingThread = null;
+      nowNanos = System.nanoTime();
+    }
+    pacer.recordFlush(nowNanos);
+  }
+
+  @Override
+  protected void reportActiveIoTime(long durationNanos) {
+    addBusyTime(durationNanos);
+  }
+
+  @Override
+  protected boolean runAllTasks(long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    quantumEndNanos = startNanos + TASK_QUANTUM_NANOS;
+    hasRunTask = false;
+    boolean hasRunAny = super.runAllTasks(timeoutNanos);
+    if (hasRunAny) {
+      hasWorked = true;
+      addBusyTime(System.nanoTime() - startNanos);
+    }
+    return hasRunAny;
+  }
+
+  @Override
+  protected @Nullable Runnable pollTask() {
+    if (hasRunTask && isQuantumOver()) {
+      return null;
+    }
+    hasRunTask = true;
+    return super.pollTask();
+  }
+
+  private void addBusyTime(long durationNanos) {
+    long previousNanos = busyNanos;
+    busyNanos = previousNanos + durationNanos;
+  }
+}
