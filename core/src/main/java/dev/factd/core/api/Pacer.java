@@ -3,8 +3,8 @@ package dev.factd.core.api;
 /**
  * The pacing rule of every stage and thread: a flush needs no delay while a token bucket has
  * credit, and otherwise follows the previous one by an interval. So an idle node adds no latency,
- * and a busy one forms batches. See journal/pacing.md. Any thread may call it: a race only
- * changes a delay.
+ * and a busy one forms batches. See journal/pacing.md. Any thread may call it: a race only changes
+ * a delay.
  */
 public final class Pacer {
   /** The flushes that a full bucket permits. A chain of dependents needs a few for each level. */
