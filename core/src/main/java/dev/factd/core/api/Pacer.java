@@ -16,16 +16,15 @@ public final class Pacer {
   private volatile long emptyNanos;
 
   private volatile long flushedNanos;
+  private volatile boolean hasFlushed;
 
-  public Pacer(long refillNanos, long nowNanos) {
+  public Pacer(long refillNanos) {
     this.refillNanos = refillNanos;
-    emptyNanos = nowNanos - BURST_COUNT * refillNanos;
-    flushedNanos = emptyNanos;
   }
 
   /** Returns the time until the next flush, which is 0 or at most {@code intervalNanos}. */
   public long getDelayNanos(long intervalNanos, long nowNanos) {
-    return nowNanos - emptyNanos >= refillNanos
+    return getCreditNanos(nowNanos) >= refillNanos
         ? 0
         : Math.clamp(flushedNanos + intervalNanos - nowNanos, 0, intervalNanos);
   }
@@ -33,7 +32,7 @@ public final class Pacer {
   /** Like {@link #getDelayNanos}, and records that flush. Calls before it is due share it. */
   public long reserveFlush(long intervalNanos, long nowNanos) {
     long delayNanos = flushedNanos - nowNanos;
-    if (delayNanos <= 0) {
+    if (delayNanos <= 0 || !hasFlushed) {
       delayNanos = getDelayNanos(intervalNanos, nowNanos);
       recordFlush(nowNanos + delayNanos);
     }
@@ -41,8 +40,13 @@ public final class Pacer {
   }
 
   public void recordFlush(long nowNanos) {
-    long creditNanos = Math.min(nowNanos - emptyNanos, BURST_COUNT * refillNanos);
-    emptyNanos = nowNanos - Math.max(0, creditNanos - refillNanos);
+    emptyNanos = nowNanos - Math.max(0, getCreditNanos(nowNanos) - refillNanos);
     flushedNanos = nowNanos;
+    hasFlushed = true;
+  }
+
+  private long getCreditNanos(long nowNanos) {
+    long maxNanos = BURST_COUNT * refillNanos;
+    return hasFlushed ? Math.min(nowNanos - emptyNanos, maxNanos) : maxNanos;
   }
 }

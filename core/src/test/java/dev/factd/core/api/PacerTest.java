@@ -8,7 +8,7 @@ class PacerTest {
   private static final long REFILL_NANOS = 1_000;
   private static final long START_NANOS = -5;
 
-  private final Pacer pacer = new Pacer(REFILL_NANOS, START_NANOS);
+  private final Pacer pacer = new Pacer(REFILL_NANOS);
 
   @Test
   void burstHasNoDelayAndLaterFlushesKeepTheirInterval() {

@@ -35,7 +35,7 @@ final class LoopThread extends SingleThreadIoEventLoop {
   LoopThread(ThreadFactory threadFactory, long pollIntervalNanos) {
     super(null, threadFactory, NioIoHandler.newFactory());
     this.pollIntervalNanos = pollIntervalNanos;
-    pacer = new Pacer(pollIntervalNanos, System.nanoTime());
+    pacer = new Pacer(pollIntervalNanos);
   }
 
   /** Returns a loop that runs only on this thread. */
