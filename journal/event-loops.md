@@ -15,6 +15,7 @@ The floor for a message is one wake-up, that of the thread which reads and handl
 | `ShardLoop` | One shard's tasks, run in slices of 200 µs on an I/O thread. A slice ends with the tasks of `executeAtIterationEnd`. A shard can change its thread between two slices. |
 | `LoopBalancer` | All shards start on thread 0. A thread that is over 30% busy for two periods of 10 ms gives shards to others. After 500 ms without that, they return to the first thread that stays under 20%. |
 | `ShardThreads` | Starts a thread when it first gets a shard, up to the core count. So a local cluster needs no division of the cores. |
+| `ConnectionLoop`, `ConnectionPool` | Client connections that change their thread; see [connection-loops.md](connection-loops.md). |
 | `GroupLinks` | One connection between the threads `i` of two nodes, opened on first use. Nodes tell each other which thread runs each group, and `sendToGroup` uses the receiver's. The lanes take over during a relay, and for 60 s after a failure. |
 
 Messages between shard leaders use these links. SOFAJRaft's do not, because its followers append on the reading thread.
@@ -42,7 +43,6 @@ with SOFAJRaft, and no violation. The movable loops and the links were timed onl
 | Peak commits, thousand/s | 310, 358, 309 | 345, 342, 341 |
 
 Variants, on the same kind of machine, with half of that graph, storms at 3, 9 and 15 s, and 20 s in all. The first storm meets cold code, so the p99s are high and noisy.
-`experiments/event-loops/variants.patch` has the last two.
 
 | Variant | Server CPU time, s | Lookup p99, ms | Stale-hit p50, ms | Stale-hit p99, ms |
 | --- | --- | --- | --- | --- |
