@@ -2,7 +2,7 @@
 """Runs `factd bench`, and prints the nodes' CPU time, wake-ups and writes by thread in each window. Linux only.
 
 Usage: measure.py START_S-END_S[,START_S-END_S...] FACTD_COMMAND BENCH_ARGUMENT...
-With ASYNC_PROFILER set to the path of libasyncProfiler.so, it also writes START_S-PID.collapsed for each window and node.
+With ASYNC_PROFILER set to the path of libasyncProfiler.so, it also writes START_S-PID.collapsed files.
 """
 
 import json
@@ -27,8 +27,7 @@ def read_counters(pids: list[int]) -> Counter[tuple[str, str]]:
     counters: Counter[tuple[str, str]] = Counter()
     for task in (task for pid in pids for task in Path(f"/proc/{pid}/task").glob("*")):
         with suppress(OSError):
-            name = (task / "comm").read_text().strip()
-            kind = re.sub(r"[-#\d]*$", "", name)[:9]
+            kind = re.sub(r"[-#\d]*$", "", (task / "comm").read_text().strip())[:9]
             cpu_nanos, _, switch_count = map(int, (task / "schedstat").read_text().split())
             counters[kind, "cpu"] += cpu_nanos
             counters[kind, "switches"] += switch_count
@@ -65,8 +64,9 @@ def measure_window(pids: list[int], window: str, start_time: float) -> None:
     counters = read_counters(pids) - before
     control_profilers(pids, "stop,collapsed,threads", start_s)
     cores = {kind: count / duration_s / 1e9 for (kind, name), count in counters.items() if name == "cpu"}
+    duration_ms = 1e3 * duration_s
     rows = [
-        f"{kind} {load:.2f}/{counters[kind, 'switches'] / duration_s / 1e3:.1f}/{counters[kind, 'writes'] / duration_s / 1e3:.1f}"
+        f"{kind} {load:.2f}/{counters[kind, 'switches'] / duration_ms:.1f}/{counters[kind, 'writes'] / duration_ms:.1f}"
         for kind, load in sorted(cores.items())
         if load > 0.03
     ]
