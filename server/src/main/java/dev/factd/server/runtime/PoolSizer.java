@@ -53,7 +53,7 @@ final class PoolSizer {
   private boolean fitsOnFewerThreads() {
     return threadCount == 1
         ? meanPoolLoad + meanHomeLoad < TARGET_UTILIZATION
-        : meanPoolLoad < threadCount / 2 * TARGET_UTILIZATION;
+        : meanPoolLoad < threadCount / 2.0 * TARGET_UTILIZATION;
   }
 
   private void setThreadCount(int count) {
