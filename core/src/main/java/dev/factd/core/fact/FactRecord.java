@@ -74,13 +74,6 @@ public final class FactRecord extends RecordView {
     }
   }
 
-  /** Returns a copy with an empty value, for a holder that needs only the versions. */
-  public FactRecord withoutValue() {
-    ByteWriter writer = new ByteWriter();
-    writeWithValueOf(null, writer);
-    return new FactRecord(getHash(), writer.takeBytes(), dictionary);
-  }
-
   /** The caller must not modify the result. */
   public byte[] getBytes() {
     return bytes;

@@ -2,6 +2,7 @@ package dev.factd.core.fact;
 
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
+import dev.factd.core.table.NativeMemory;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,19 @@ public final class InputList {
 
   public int getByteCount() {
     return writer.getLength();
+  }
+
+  /** Starts to load the first cache lines of the list. */
+  public void prefetch() {
+    byte[] bytes = writer.getArray();
+    int last = writer.getLength() - 1;
+    if (last >= 0) {
+      NativeMemory.retainLoad(
+          bytes[Math.min(64, last)]
+              ^ bytes[Math.min(128, last)]
+              ^ bytes[Math.min(192, last)]
+              ^ bytes[Math.min(256, last)]);
+    }
   }
 
   public void clear() {

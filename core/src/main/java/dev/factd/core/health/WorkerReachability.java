@@ -1,5 +1,6 @@
 package dev.factd.core.health;
 
+import dev.factd.core.api.EncodedResponse;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
 import dev.factd.protocol.WorkRequest;
@@ -67,14 +68,21 @@ public final class WorkerReachability {
 
     @Override
     public void sendResponse(WorkResponse response) {
-      recordLeases(response);
       delegate.sendResponse(response);
     }
 
     @Override
     public void sendDeferrableResponse(WorkResponse response, long maxDelayNanos) {
-      recordLeases(response);
       delegate.sendDeferrableResponse(response, maxDelayNanos);
+    }
+
+    @Override
+    public void sendEncodedResponse(EncodedResponse<WorkResponse> response, long maxDelayNanos) {
+      if (response.getFieldNumber() == WorkResponse.LEASES_FIELD_NUMBER && !isAwaitingResponse) {
+        leaseSentNanos = clock.getAsLong();
+        isAwaitingResponse = true;
+      }
+      delegate.sendEncodedResponse(response, maxDelayNanos);
     }
 
     @Override
@@ -86,13 +94,6 @@ public final class WorkerReachability {
     public void fail(RequestException error) {
       sinks.remove(this);
       delegate.fail(error);
-    }
-
-    private void recordLeases(WorkResponse response) {
-      if (response.getLeasesCount() > 0 && !isAwaitingResponse) {
-        leaseSentNanos = clock.getAsLong();
-        isAwaitingResponse = true;
-      }
     }
   }
 }

@@ -19,7 +19,6 @@ import dev.factd.protocol.RunStart;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the messages of one worker's stream to this node's shard leaders. */
@@ -140,7 +139,7 @@ final class WorkStream implements Session<WorkRequest> {
     Requests.checkLimit(
         "the size of a read in bytes", read.getSerializedSize(), Limits.MAX_MESSAGE_BYTES / 2);
     Requests.checkInputs(read.getKeysList());
-    Runnable refuse = () -> worker.answerRead(read, Outcome.OUTCOME_NOT_LEADER, List.of());
+    Runnable refuse = () -> worker.answerRead(read, Outcome.OUTCOME_NOT_LEADER);
     ShardReplica replica = shards.getReplica(read.getShard());
     if (replica == null) {
       refuse.run();

@@ -5,7 +5,6 @@ import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.worker.Offer;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ReadRequest;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +88,7 @@ final class ActiveLease {
   void addResolvedInputsTo(ClosureBuilder closure) {
     computation.addTo(closure);
     if (pendingRead != null) {
-      pendingRead.inputs.forEach(input -> input.addTo(closure));
+      pendingRead.inputs.getInputs().addClosuresTo(closure);
     }
   }
 
@@ -107,7 +106,7 @@ final class ActiveLease {
   void refusePendingRead(Outcome cause) {
     ReadRequest request = takePendingRead();
     if (request != null) {
-      offer.getSession().answerRead(request, cause, List.of());
+      offer.getSession().answerRead(request, cause);
     }
   }
 }

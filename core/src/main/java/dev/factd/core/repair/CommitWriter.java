@@ -4,8 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.CommitHeader;
-import dev.factd.core.fact.FactRecord;
-import dev.factd.core.fact.InputList;
+import dev.factd.core.fact.RecordView;
 import dev.factd.core.inspect.RepairStatistics;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.memory.MemoryAdmission;
@@ -17,17 +16,20 @@ import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.MemorySize;
 import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.Outcome;
+import org.jspecify.annotations.Nullable;
 
-/** Validates the closure of a result, and logs it as the fact's next version. */
+/** Applies the {@link CommitRule} to a value, and logs it as the fact's next version. */
 final class CommitWriter {
-  /** The result of {@link #writeCommit} if the commit was written. No key has this hash. */
-  static final long COMMITTED = 0;
-
-  /** The result of {@link #writeCommit} if a node lacks the memory. No key has this hash. */
-  static final long LACKS_MEMORY = 15;
-
-  /** Like {@link #LACKS_MEMORY}, but the next reports of the nodes may show enough. */
-  static final long AWAITS_MEMORY_REPORT = 19;
+  /** What has become of a commit. */
+  enum Status {
+    COMMITTED,
+    FACT_CURRENT,
+    EVIDENCE_SUPERSEDED,
+    LACKS_MEMORY,
+    /** Like {@link #LACKS_MEMORY}, but the next reports of the nodes may show enough. */
+    AWAITS_MEMORY_REPORT
+  }
 
   // A larger closure becomes a segment, which dependents refer to instead of copying it. Facts and
   // functions have a higher limit, since a check skips them unless a definition has changed.
@@ -41,6 +43,9 @@ final class CommitWriter {
   private final ClosureBuilder builder = new ClosureBuilder();
   private final ByteWriter writer = new ByteWriter();
   private long commitCount;
+  // The commits of one batch share a reading of the wall clock.
+  private long clockNanos;
+  private long clockMillis;
 
   CommitWriter(LeaderTerm term, DependencyIndex index, MemoryAdmission admission) {
     this.term = term;
@@ -50,94 +55,130 @@ final class CommitWriter {
   }
 
   /**
-   * Validates the closure and, in the same step, marks the fact pending. Returns {@link
-   * #COMMITTED}, {@link #LACKS_MEMORY}, {@link #AWAITS_MEMORY_REPORT}, or else the hash of a
-   * changed key, which is {@link StaleFinder#UNKNOWN_KEY} within a segment.
+   * Validates a commit and, in the same step, marks the fact pending. See {@link
+   * CommitRule#validateCommit} for {@code latest} and {@code isSwept}.
    */
-  long writeCommit(
-      Task task, FactRecord stored, Computation computation, ByteString value, long counter) {
+  Status writeCommit(
+      Task task,
+      RecordView latest,
+      Computation computation,
+      ByteString value,
+      long counter,
+      boolean isSwept,
+      long now) {
     long revision = term.evidence().getRevision();
     computation.addTo(builder);
-    boolean isWide =
-        builder.getSize() > MAX_INLINE_CLOSURE_SIZE
-            || builder.countEvidenceAndSegments() > MAX_INLINE_CHECKED_COUNT;
-    byte[] encoding = builder.takeBytes();
-    Closure closure = new Closure(encoding, 0);
-    if (!term.store().getSegments().isCurrent(closure, computation.changeCount())) {
-      long changedHash = closure.findChangedEntry(term.evidence());
-      return changedHash == 0 ? StaleFinder.UNKNOWN_KEY : changedHash;
+    Outcome outcome =
+        CommitRule.validateCommit(
+            latest, task.cause.keyHash, builder, computation.changeCount(), isSwept, term.store());
+    if (outcome != Outcome.OUTCOME_ACCEPTED) {
+      builder.clear();
+      return outcome == Outcome.OUTCOME_FACT_CURRENT
+          ? Status.FACT_CURRENT
+          : Status.EVIDENCE_SUPERSEDED;
     }
-    long segmentId = 0;
-    if (isWide) {
-      writer.writeLong(term.shard()).writeLong(term.number()).writeLong(counter);
-      segmentId = KeyHash.of(KeyHash.SEGMENT, writer.takeBytes());
-      builder.addSegment(segmentId);
-      computation.addOwnEntries(builder);
-      closure = builder.takeClosure();
-    }
-    long version = term.log().getNextVersion();
-    // A subscriber may hold the value of a commit that a recovery has lost.
-    boolean isUnchanged =
-        stored.hasPublishedValue(value)
-            && stored.getValidatedRevision() >= term.evidence().getRecoveryEpoch();
-    CommitHeader header =
-        new CommitHeader(
-            version,
-            isUnchanged ? stored.getValueVersion() : version,
-            computation.getDepth(),
-            revision,
-            term.number(),
-            counter,
-            term.loop().getWallClockMillis(),
-            task.function.getVersion());
-    builder.addClosure(closure);
-    InputList inputs = InputList.of(computation.getInputRefs());
-    FactRecord record =
-        term.encoder().encodeCommit(stored, header, value, builder, inputs).toRecord();
-    MemorySize addedSize = computeGrowth(stored, record, encoding, isWide);
+    MemorySize postings =
+        latest.isCommitted() ? MemorySize.ZERO : DependencyIndex.estimatePostings(builder);
+    byte[] segment = isClosureWide() ? replaceClosureBySegment(computation, counter) : null;
+    CommitHeader header = createHeader(latest, computation, value, revision, counter, now);
+    RecordView commit =
+        term.encoder().encodeCommit(latest, header, value, builder, computation.inputs());
+
+    MemorySize addedSize = computeGrowth(latest, commit, segment, postings);
     if (addedSize.getTotalBytes() > 0) {
       MemoryAdmission.Refusal refusal =
           admission.tryReserve(addedSize, MemoryLevel.ofGrowth(addedSize.getTotalBytes()));
       if (refusal != null) {
-        return refusal.isTemporary() ? AWAITS_MEMORY_REPORT : LACKS_MEMORY;
+        return refusal.isTemporary() ? Status.AWAITS_MEMORY_REPORT : Status.LACKS_MEMORY;
       }
     }
-    if (isWide) {
-      index.addSegment(segmentId, encoding);
+    if (segment != null) {
+      index.addSegment(computeSegmentId(counter), segment);
     }
-    term.log().writeCommit(stored, record);
+    term.log().writeCommit(latest, commit);
     if (addedSize.getTotalBytes() > 0) {
       Runnable endStep = () -> admission.endStep(addedSize);
       term.log().addCallback(endStep, endStep);
     }
     commitCount++;
-    statistics.recordCommit(task.createdNanos, term.loop().getNanoTime());
-    return COMMITTED;
+    statistics.recordCommit(task.createdNanos, now);
+    return Status.COMMITTED;
   }
 
-  /** Returns what {@code next} adds to a node. If {@code isWide}, its closure is a new segment. */
+  /** Returns the hash of a changed key, which is {@link StaleFinder#UNKNOWN_KEY} in a segment. */
+  long findChangedKey(Computation computation) {
+    computation.addTo(builder);
+    long changedHash = builder.findChangedEntry(term.evidence());
+    builder.clear();
+    return changedHash == 0 ? StaleFinder.UNKNOWN_KEY : changedHash;
+  }
+
+  private boolean isClosureWide() {
+    return builder.getSize() > MAX_INLINE_CHECKED_COUNT
+        && (builder.getSize() > MAX_INLINE_CLOSURE_SIZE
+            || builder.countEvidenceAndSegments() > MAX_INLINE_CHECKED_COUNT);
+  }
+
+  /** Returns the encoding of the segment, to which the builder then refers. */
+  private byte[] replaceClosureBySegment(Computation computation, long counter) {
+    byte[] encoding = builder.takeBytes();
+    builder.addSegment(computeSegmentId(counter));
+    computation.addOwnEntries(builder);
+    return encoding;
+  }
+
+  private long computeSegmentId(long counter) {
+    writer.writeLong(term.shard()).writeLong(term.number()).writeLong(counter);
+    return KeyHash.of(KeyHash.SEGMENT, writer.takeBytes());
+  }
+
+  private CommitHeader createHeader(
+      RecordView latest,
+      Computation computation,
+      ByteString value,
+      long revision,
+      long counter,
+      long now) {
+    if (now != clockNanos || clockMillis == 0) {
+      clockNanos = now;
+      clockMillis = term.loop().getWallClockMillis();
+    }
+    long version = term.log().getNextVersion();
+    // A subscriber may hold the value of a commit that a recovery has lost.
+    boolean isUnchanged =
+        latest.hasPublishedValue(value)
+            && latest.getValidatedRevision() >= term.evidence().getRecoveryEpoch();
+    return new CommitHeader(
+        version,
+        isUnchanged ? latest.getValueVersion() : version,
+        computation.getDepth(),
+        revision,
+        term.number(),
+        counter,
+        clockMillis,
+        computation.functionVersion());
+  }
+
+  /** Returns what {@code commit} adds to a node, with its new {@code segment} if it has one. */
   private MemorySize computeGrowth(
-      FactRecord stored, FactRecord next, byte[] closureEncoding, boolean isWide) {
-    MemorySize growth = MemorySize.ofRecordChange(stored.getBytes().length, next.getBytes().length);
-    if (isWide) {
+      RecordView latest, RecordView commit, byte @Nullable [] segment, MemorySize postings) {
+    MemorySize growth = MemorySize.ofRecordChange(latest.getLength(), commit.getLength());
+    if (segment != null) {
       // A wide commit refers to its own segment only.
-      Closure previous = stored.getListedClosure();
+      Closure previous = latest.getListedClosure();
       byte[] replaced =
           previous.getSegmentCount() == 1 && previous.getEntryCount() == 0
               ? term.store().getSegments().get(previous.getSegmentId(0))
               : null;
       growth =
           growth
-              .plus(MemorySize.ofRecord(closureEncoding.length))
+              .plus(MemorySize.ofRecord(segment.length))
               .minus(MemorySize.ofRecord(replaced == null ? 0 : replaced.length));
     }
-    if (stored.isCommitted()) {
+    if (latest.isCommitted()) {
       return growth.getIncrease();
     }
-    growth =
-        growth
-            .getIncrease()
-            .plus(DependencyIndex.estimatePostings(new Closure(closureEncoding, 0)));
+    growth = growth.getIncrease().plus(postings);
     return growth.getTotalBytes() <= MemoryAdmission.RESERVED_COMMIT_BYTES
         ? MemorySize.ZERO
         : growth;

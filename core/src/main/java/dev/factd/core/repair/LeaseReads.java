@@ -1,6 +1,5 @@
 package dev.factd.core.repair;
 
-import com.google.common.collect.Lists;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
@@ -8,6 +7,7 @@ import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.GuardedInputException;
 import dev.factd.core.repair.input.ImportRefusedException;
+import dev.factd.core.repair.input.InputBuffer;
 import dev.factd.core.repair.input.InputResolver;
 import dev.factd.core.repair.input.InputSubscriber;
 import dev.factd.core.repair.input.InputWait;
@@ -80,20 +80,20 @@ final class LeaseReads {
     if (lease == null || !lease.offer.getSession().equals(session)) {
       Outcome cause = leases.findEndCause(request.getTerm(), request.getCounter());
       session.answerRead(
-          request, Objects.requireNonNullElse(cause, Outcome.OUTCOME_TOKEN_SUPERSEDED), List.of());
+          request, Objects.requireNonNullElse(cause, Outcome.OUTCOME_TOKEN_SUPERSEDED));
       return;
     }
     lease.takePendingRead();
     if (request.getKeysCount() == 0) {
       lease.recordStart(now);
-      session.answerRead(request, Outcome.OUTCOME_ACCEPTED, List.of());
+      session.answerRead(request, Outcome.OUTCOME_ACCEPTED);
       return;
     }
     Computation read = lease.computation.withoutInputs(request.getUnreadIndexesList());
-    if (read.inputs().size() + request.getKeysCount() > Limits.MAX_DIRECT_INPUT_COUNT
-        || lease.computation.inputs().size() > 2 * Limits.MAX_DIRECT_INPUT_COUNT) {
+    if (read.inputs().getCount() + request.getKeysCount() > Limits.MAX_DIRECT_INPUT_COUNT
+        || lease.computation.inputs().getCount() > 2 * Limits.MAX_DIRECT_INPUT_COUNT) {
       String message = "the function read more than " + Limits.MAX_DIRECT_INPUT_COUNT + " inputs";
-      session.answerRead(request, Outcome.OUTCOME_LIMIT_EXCEEDED, List.of());
+      session.answerRead(request, Outcome.OUTCOME_LIMIT_EXCEEDED);
       leases.fail(lease, read, message, Outcome.OUTCOME_LIMIT_EXCEEDED);
     } else {
       lease.pendingRead = new PendingRead(request, now);
@@ -113,7 +113,7 @@ final class LeaseReads {
       return;
     }
     while (!read.isComplete()) {
-      InputRef next = InputRef.of(read.request.getKeys(read.inputs.size()));
+      InputRef next = InputRef.of(read.request.getKeys(read.inputs.getCount()));
       ResolvedInput input;
       try {
         input = resolver.resolveInput(next);
@@ -125,10 +125,7 @@ final class LeaseReads {
           pauseRead(lease, read, now);
         } else {
           lease.takePendingRead();
-          lease
-              .offer
-              .getSession()
-              .answerRead(read.request, Outcome.OUTCOME_LIMIT_EXCEEDED, List.of());
+          lease.offer.getSession().answerRead(read.request, Outcome.OUTCOME_LIMIT_EXCEEDED);
           leases.failForMemory(lease, lease.computation, "the closures of the inputs");
         }
         return;
@@ -152,7 +149,7 @@ final class LeaseReads {
     Predicate<RequestedInput> isNext = input -> input.getRef().getHash() == next.getHash();
     RequestedInput requested = read.wait == null ? null : read.wait.advance(isNext);
     // If the first input of a wait has arrived and cannot be resolved, it is stale again.
-    if (requested == null && (read.wait == null || read.waitStartIndex < read.inputs.size())) {
+    if (requested == null && (read.wait == null || read.waitStartIndex < read.inputs.getCount())) {
       requested = requestInputs(lease, read, next).advance(isNext);
     }
     if (requested == null || requested.getStatus() != InputStatus.INPUT_STATUS_UNKNOWN) {
@@ -162,11 +159,15 @@ final class LeaseReads {
 
   /** Requests {@code next}, and as many later inputs as will probably fit into the response. */
   private InputWait requestInputs(ActiveLease lease, PendingRead read, InputRef next) {
-    long meanBytes = read.wait == null ? lease.meanReadBytes : read.byteCount / read.inputs.size();
+    long meanBytes =
+        read.wait == null
+            ? lease.meanReadBytes
+            : read.inputs.getAttachedBytes() / read.inputs.getCount();
     long count =
         meanBytes == 0
             ? FIRST_REQUEST_COUNT
-            : Math.ceilDiv(LeaseTable.MAX_ATTACHED_BYTES - read.byteCount, meanBytes);
+            : Math.ceilDiv(
+                InputBuffer.MAX_ATTACHED_BYTES - read.inputs.getAttachedBytes(), meanBytes);
     InputWait wait = new InputWait(subscriber, lease.task.isAwaited, () -> advanceRead(lease));
     // The local replica may have received it since, but the wait must begin with it.
     wait.addInput(next, lease.task.readLevel, true);
@@ -176,14 +177,14 @@ final class LeaseReads {
     // Closed last, so that a request that both waits have stays open.
     read.closeWait();
     read.wait = wait;
-    read.waitStartIndex = read.inputs.size();
+    read.waitStartIndex = read.inputs.getCount();
     return wait;
   }
 
   /** Returns the facts that this node lacks, among the next {@code keyCount} keys of the read. */
   private List<InputRef> findMissingInputs(PendingRead read, long keyCount) {
     return read.request.getKeysList().stream()
-        .skip(read.inputs.size())
+        .skip(read.inputs.getCount())
         .limit(keyCount)
         .map(InputRef::of)
         .filter(input -> input.isFact() && isMissing(input))
@@ -200,23 +201,20 @@ final class LeaseReads {
 
   private void sendInputs(ActiveLease lease, PendingRead read) {
     // Such inputs count as attached. If the worker has no room for them, a later lease has them.
-    if (lease.attachedBytes < LeaseTable.MAX_ATTACHED_BYTES) {
+    if (lease.attachedBytes < InputBuffer.MAX_ATTACHED_BYTES) {
       if (lease.offer.getWorker().getLeasedBytes() > MAX_WORKER_BYTES) {
         parkTask(lease, read.request, List.of());
         return;
       }
-      lease.addAttachedBytes(read.byteCount);
+      lease.addAttachedBytes(read.inputs.getAttachedBytes());
     }
     lease.takePendingRead();
-    lease.meanReadBytes = read.byteCount / read.inputs.size();
-    read.inputs.forEach(input -> leases.addInput(lease, input));
+    lease.meanReadBytes = read.inputs.getAttachedBytes() / read.inputs.getCount();
+    leases.addInputs(lease, read.inputs.getInputs());
     lease
         .offer
         .getSession()
-        .answerRead(
-            read.request,
-            Outcome.OUTCOME_ACCEPTED,
-            Lists.transform(read.inputs, ResolvedInput::toMessage));
+        .answerRead(read.request, Outcome.OUTCOME_ACCEPTED, read.inputs.getMessage());
   }
 
   private void parkTask(ActiveLease lease, ReadRequest request, List<InputRef> missing) {
@@ -238,7 +236,7 @@ final class LeaseReads {
       // A change that was processed during the run causes no further check.
       tasks.dropStaleAttempt(task);
     }
-    lease.offer.getSession().answerRead(request, Outcome.OUTCOME_PARKED, List.of());
+    lease.offer.getSession().answerRead(request, Outcome.OUTCOME_PARKED);
     if (refusal == null || countUnadmittedRuns(task, missing) < MAX_UNADMITTED_RUN_COUNT) {
       leases.release(lease, Outcome.OUTCOME_PARKED);
     } else if (refusal.isTemporary()) {

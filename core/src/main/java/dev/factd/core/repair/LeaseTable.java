@@ -1,32 +1,34 @@
 package dev.factd.core.repair;
 
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.InputList;
+import dev.factd.core.fact.RecordBuffer;
+import dev.factd.core.fact.RecordView;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
-import dev.factd.core.repair.input.ResolvedInput;
+import dev.factd.core.repair.input.InputBuffer;
 import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.FunctionState;
 import dev.factd.core.repair.worker.Offer;
 import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.repair.worker.WorkerSession;
+import dev.factd.core.table.ByteWriter;
+import dev.factd.core.table.ProtoFields;
 import dev.factd.protocol.Lease;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.Promotion;
 import dev.factd.protocol.WorkResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Grants, expires and revokes the leases of one term. */
 final class LeaseTable {
-  /** The inputs of one lease or read stop after this size. The worker asks for the rest. */
-  static final int MAX_ATTACHED_BYTES = 2 << 20;
-
   /** Applies to the runs on the same inputs, and to the number of different inputs. */
   static final int LOSSES_BEFORE_FAILURE = 3;
 
@@ -34,6 +36,8 @@ final class LeaseTable {
   private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   // As it arrives, as a record, and as a log entry.
   private static final int RESULT_COPY_COUNT = 3;
+  // The task, the lease and its computation.
+  private static final int LEASE_OVERHEAD_BYTES = 512;
   private static final int MIN_FUNCTION_SHARE_DIVISOR = 16;
   // An entry of endedLeases takes about a quarter of this.
   private static final int CACHE_BYTES_PER_ENDED_LEASE = 128;
@@ -49,13 +53,12 @@ final class LeaseTable {
   private final CrashBackoff crashBackoff;
   private final RunAdmission runAdmission;
   private final HeapBudgets budgets;
-  private final Long2ObjectLinkedOpenHashMap<ActiveLease> leases =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private final LeaseIndex leases = new LeaseIndex();
   // Why recent leases ended without a commit, so that a late result is told the cause.
   private final Long2ObjectLinkedOpenHashMap<Outcome> endedLeases =
       new Long2ObjectLinkedOpenHashMap<>();
+  private final RecordBuffer recordBuffer = new RecordBuffer();
   private long heapBytes;
-  private long lastCounter;
   private long checkedNanos;
 
   LeaseTable(
@@ -75,20 +78,25 @@ final class LeaseTable {
   }
 
   long takeCounter() {
-    return ++lastCounter;
+    return leases.takeCounter();
   }
 
   int getCount() {
-    return leases.size();
+    return leases.getCount();
   }
 
   List<ActiveLease> copyAll() {
-    return new ArrayList<>(leases.values());
+    return leases.copyAll();
+  }
+
+  /** Returns the lease with this token unless it has ended. It may have expired. */
+  @Nullable ActiveLease find(long tokenTerm, long counter) {
+    return tokenTerm == term.number() ? leases.get(counter) : null;
   }
 
   /** Returns the lease with this token, unless it has ended or now expires. */
   @Nullable ActiveLease findLive(long tokenTerm, long counter, long now) {
-    ActiveLease lease = tokenTerm == term.number() ? leases.get(counter) : null;
+    ActiveLease lease = find(tokenTerm, counter);
     if (lease != null && lease.isExpired(now)) {
       revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);
       return null;
@@ -107,11 +115,11 @@ final class LeaseTable {
         || function.getLeaseHeapBytes() <= maxHeapBytes / MIN_FUNCTION_SHARE_DIVISOR;
   }
 
-  /** Adds an input that the worker has read to the lease's computation. */
-  void addInput(ActiveLease lease, ResolvedInput input) {
-    ResolvedInput retained = input.withoutLargeValue();
-    lease.computation.inputs().add(retained);
-    addHeapBytes(lease, retained.getHeapBytes());
+  /** Adds inputs that the worker has read to the lease's computation. */
+  void addInputs(ActiveLease lease, InputList inputs) {
+    lease.computation.inputs().addAll(inputs);
+    // The list's array doubles as it grows.
+    addHeapBytes(lease, 2L * inputs.getByteCount());
   }
 
   private void addHeapBytes(ActiveLease lease, long delta) {
@@ -125,45 +133,50 @@ final class LeaseTable {
     return !task.isCrashSuspect() || crashBackoff.tryStartRun(task.function.getName(), now);
   }
 
-  void grant(Task task, FactRecord record, Computation computation, Offer offer, long now) {
+  /** {@code computation} has the inputs that are attached in {@code inputs}. */
+  void grant(
+      Task task,
+      FactRecord record,
+      Computation computation,
+      InputBuffer inputs,
+      Offer offer,
+      long now) {
     ActiveLease lease = new ActiveLease(takeCounter(), task, offer, now, computation);
-    int priority = task.cause.taskCount <= MAX_SMALL_CHANGE_SIZE ? 1 : 0;
-    Lease.Builder message =
-        Lease.newBuilder()
-            .setCounter(lease.counter)
-            .setFactId(task.hash)
-            .setKeyBytes(record.getKey())
-            .setFunctionIndex(offer.getIndex())
-            .setParameters(record.getParameters())
-            .setNeedsStartConfirmation(lease.needsStartConfirmation)
-            .setPriority(task.isAwaited ? 2 : priority);
-    List<ResolvedInput> inputs = computation.inputs();
-    lease.addAttachedBytes(record.getParameters().size());
-    for (int index = 0; index < inputs.size(); index++) {
-      if (lease.attachedBytes >= MAX_ATTACHED_BYTES) {
-        inputs.subList(index, inputs.size()).clear();
-        break;
-      }
-      message.addInputs(inputs.get(index).toMessage());
-      lease.addAttachedBytes(inputs.get(index).getByteCount());
-      inputs.set(index, inputs.get(index).withoutLargeValue());
-      addHeapBytes(lease, inputs.get(index).getHeapBytes());
-    }
-    // The task keeps the record's annotations, but its result has none.
-    int annotationBytes = record.getAnnotations().getSerializedSize();
-    long resultBytes =
-        Math.max(task.function.getResultBytes(), record.getBytes().length - annotationBytes);
-    addHeapBytes(lease, RESULT_COPY_COUNT * resultBytes + annotationBytes);
-    lease.slots = workers.addLease(offer, message, lease.attachedBytes, now);
-    leases.put(lease.counter, lease);
+    leases.add(lease);
+    lease.addAttachedBytes(inputs.getAttachedBytes());
+    // The result has no annotations.
+    long resultBytes = Math.max(task.function.getResultBytes(), record.getAnnotationsOffset());
+    addHeapBytes(
+        lease,
+        LEASE_OVERHEAD_BYTES
+            + computation.inputs().getByteCount()
+            + RESULT_COPY_COUNT * resultBytes);
+    writeMessage(lease, record, inputs.getMessage());
+    lease.slots = workers.addLease(offer, inputs.getMessage(), task.isAwaited, now);
+    // The result reads it again, with the other records of its batch.
+    task.record = null;
     task.leaseCounter = lease.counter;
     task.waitCount = 0;
     tasks.setState(task, Task.State.LEASED);
   }
 
+  /** Adds the fields of a {@link Lease} other than its inputs. */
+  private static void writeMessage(ActiveLease lease, FactRecord record, ByteWriter message) {
+    Task task = lease.task;
+    int priority = task.cause.taskCount <= MAX_SMALL_CHANGE_SIZE ? 1 : 0;
+    ProtoFields.writeVarint(message, Lease.COUNTER_FIELD_NUMBER, lease.counter);
+    ProtoFields.writeFixed64(message, Lease.FACT_ID_FIELD_NUMBER, task.hash);
+    record.writeKeyField(message, Lease.KEY_FIELD_NUMBER);
+    ProtoFields.writeVarint(message, Lease.FUNCTION_INDEX_FIELD_NUMBER, lease.offer.getIndex());
+    record.writeParametersField(message, Lease.PARAMETERS_FIELD_NUMBER);
+    ProtoFields.writeVarint(message, Lease.PRIORITY_FIELD_NUMBER, task.isAwaited ? 2 : priority);
+    ProtoFields.writeBoolean(
+        message, Lease.NEEDS_START_CONFIRMATION_FIELD_NUMBER, lease.needsStartConfirmation);
+  }
+
   /** Returns the lease of a LEASED task. */
   ActiveLease getLease(Task task) {
-    return leases.get(task.leaseCounter);
+    return Objects.requireNonNull(leases.get(task.leaseCounter));
   }
 
   /** Returns the worker of a LEASED task. */
@@ -207,7 +220,8 @@ final class LeaseTable {
   /** Only a fact without a value keeps the closures of such runs. */
   private void recordUnsettledRun(ActiveLease lease) {
     Task task = lease.task;
-    if (task.record != null && task.record.hasValue()) {
+    RecordView record = term.log().readLatest(task.hash, recordBuffer);
+    if (record != null && record.hasValue()) {
       return;
     }
     if (runAdmission.admitRun(task, lease.computation, 0) == null) {
@@ -293,7 +307,7 @@ final class LeaseTable {
   /** Ends the task of a fact whose definition has changed, and its lease if it has one. */
   void cancelTask(Task task) {
     if (task.state == Task.State.LEASED) {
-      end(leases.get(task.leaseCounter), Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
+      end(getLease(task), Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
     }
     tasks.remove(task);
   }
@@ -308,13 +322,12 @@ final class LeaseTable {
         || !task.function.hasReturned()) {
       return;
     }
-    ActiveLease lease = leases.get(task.leaseCounter);
+    ActiveLease lease = getLease(task);
     LeaseHistory history = task.getOrCreateHistory();
     if (history.preemptedCounter == 0
         && history.preemptionCount < MAX_PREEMPTION_COUNT
         && workers.findOffer(task.function, term.loop().getNanoTime()) != null
-        && !lease.computation.inputs().stream()
-            .allMatch(input -> input.isCurrent(term.evidence(), term.store()))) {
+        && !tasks.isCurrent(lease.computation)) {
       history.preemptionCount++;
       history.preemptedCounter = lease.counter;
       release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);

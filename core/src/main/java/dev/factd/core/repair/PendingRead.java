@@ -1,10 +1,10 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.repair.input.InputBuffer;
 import dev.factd.core.repair.input.InputWait;
 import dev.factd.core.repair.input.ResolvedInput;
 import dev.factd.protocol.ReadRequest;
-import java.util.ArrayList;
-import java.util.List;
+import dev.factd.protocol.ReadResponse;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's read that has no response yet. It keeps the inputs that have arrived. */
@@ -12,9 +12,7 @@ final class PendingRead {
   final ReadRequest request;
 
   /** The inputs of the request's first keys. */
-  final List<ResolvedInput> inputs = new ArrayList<>();
-
-  long byteCount;
+  final InputBuffer inputs = new InputBuffer(ReadResponse.INPUTS_FIELD_NUMBER);
 
   /** When an input last arrived, or the read last waited for its worker. */
   long progressNanos;
@@ -31,14 +29,13 @@ final class PendingRead {
   }
 
   void addInput(ResolvedInput input, long now) {
-    inputs.add(input);
-    byteCount += input.getByteCount();
+    inputs.addInput(input);
     progressNanos = now;
   }
 
   /** Whether the response has all keys, or has reached its size limit. */
   boolean isComplete() {
-    return inputs.size() == request.getKeysCount() || byteCount >= LeaseTable.MAX_ATTACHED_BYTES;
+    return inputs.getCount() == request.getKeysCount() || inputs.isFull();
   }
 
   void closeWait() {

@@ -2,12 +2,15 @@ package dev.factd.core.repair;
 
 import com.google.common.base.Ascii;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.RecordBuffer;
+import dev.factd.core.fact.RecordView;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.worker.MoveCounter;
 import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.repair.worker.WorkerSession;
+import dev.factd.core.table.NativeMemory;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Outcome;
@@ -16,6 +19,7 @@ import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkResponse;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the results of workers against their fencing tokens, and applies those that pass. */
 final class ResultValidator {
+  private static final int PREFETCH_COUNT = 32;
   private static final int MAX_FAILURE_LENGTH = 2000;
   private static final long MAX_REPORTED_MICROS = TimeUnit.HOURS.toMicros(1);
   // No repair waits for an outcome, so it can travel with the next lease.
@@ -35,6 +40,8 @@ final class ResultValidator {
   private final WorkerPool workers;
   private final CommitWriter commits;
 
+  private final RecordBuffer recordBuffer = new RecordBuffer();
+  private final LongArrayList upcomingHashes = new LongArrayList();
   private final Map<Outcome, Long> rejectionCounts = new EnumMap<>(Outcome.class);
 
   ResultValidator(
@@ -54,19 +61,16 @@ final class ResultValidator {
   void receiveResults(WorkerSession session, ResultBatch batch, long arrivalNanos) {
     OutcomeBatch.Builder outcomes =
         OutcomeBatch.newBuilder().setShard(batch.getShard()).setTerm(batch.getTerm());
-    for (Result result : batch.getResultsList()) {
-      long now = term.loop().getNanoTime();
-      ActiveLease lease = leases.findLive(batch.getTerm(), result.getCounter(), now);
-      // The report of the run's start may have been delayed, or overtaken by this result.
-      if (lease != null
-          && lease.offer.getSession().hello.getReportsStarts()
-          && result.getComputeMicros() >= lease.offer.getTimeoutNanos() / 1000) {
-        leases.revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);
-        lease = null;
+    long now = term.loop().getNanoTime();
+    for (int index = 0; index < batch.getResultsCount(); index++) {
+      if (index % PREFETCH_COUNT == 0) {
+        prefetchResults(batch, index);
       }
+      Result result = batch.getResults(index);
+      ActiveLease lease = leases.find(batch.getTerm(), result.getCounter());
+      Outcome outcome = CommitRule.validateToken(lease, result, now);
       long version = term.log().getNextVersion();
-      Outcome outcome;
-      if (lease != null && lease.task.hash == result.getFactId()) {
+      if (lease != null && outcome == Outcome.OUTCOME_ACCEPTED) {
         // One sample for each batch, since a pause delays all its results alike.
         if (result.getHeldMicros() > 0 && outcomes.getCountersCount() == 0) {
           long heldNanos = toNanos(result.getHeldMicros());
@@ -75,6 +79,9 @@ final class ResultValidator {
         }
         outcome = applyResult(lease, result, now);
       } else {
+        if (lease != null && outcome == Outcome.OUTCOME_LEASE_EXPIRED) {
+          leases.revoke(lease, outcome);
+        }
         recordLateResult(batch.getTerm(), result);
         FactRecord record = term.log().getLatest(result.getFactId());
         outcome = resolveLateResult(batch.getTerm(), result, record);
@@ -95,6 +102,23 @@ final class ResultValidator {
                 session.sink.sendDeferrableResponse(
                     WorkResponse.newBuilder().addOutcomes(outcomes).build(), OUTCOME_DELAY_NANOS),
             () -> session.sink.sendResponse(withUnknownCommits(outcomes)));
+  }
+
+  /** Starts to load the leases and records of the results from {@code startIndex} on. */
+  private void prefetchResults(ResultBatch batch, int startIndex) {
+    int endIndex = Math.min(batch.getResultsCount(), startIndex + PREFETCH_COUNT);
+    upcomingHashes.clear();
+    for (int index = startIndex; index < endIndex; index++) {
+      upcomingHashes.add(batch.getResults(index).getFactId());
+    }
+    for (int index = startIndex; index < endIndex; index++) {
+      ActiveLease lease = leases.find(batch.getTerm(), batch.getResults(index).getCounter());
+      if (lease != null) {
+        NativeMemory.retainLoad(lease.task.hash);
+        lease.computation.inputs().prefetch();
+      }
+    }
+    term.store().getTable().prefetchAll(upcomingHashes);
   }
 
   /** Ends the leases of results that were not admitted, since their worker is done with them. */
@@ -173,7 +197,7 @@ final class ResultValidator {
         lease.task.function.recordComputeTime(toNanos(result.getComputeMicros()));
         lease.task.function.recordResultSize(result.getValue().size());
         recordSuccess(lease, now);
-        return commitResult(lease, computation, result);
+        return commitResult(lease, computation, result, now);
       }
       case RESULT_KIND_FAIL -> {
         lease.task.clearCrashedAttempts();
@@ -195,7 +219,8 @@ final class ResultValidator {
     }
   }
 
-  private Outcome commitResult(ActiveLease lease, Computation computation, Result result) {
+  private Outcome commitResult(
+      ActiveLease lease, Computation computation, Result result, long now) {
     Task task = lease.task;
     int valueBytes = result.getValue().size();
     if (valueBytes > Limits.MAX_VALUE_BYTES) {
@@ -204,39 +229,54 @@ final class ResultValidator {
       leases.fail(lease, computation, message, Outcome.OUTCOME_LIMIT_EXCEEDED);
       return Outcome.OUTCOME_LIMIT_EXCEEDED;
     }
-    FactRecord stored =
-        task.record != null ? task.record : Objects.requireNonNull(term.log().getLatest(task.hash));
-    if (term.store().isCurrent(stored, task.cause.keyHash)) {
-      leases.end(lease, Outcome.OUTCOME_FACT_CURRENT);
-      tasks.remove(task);
-      return Outcome.OUTCOME_FACT_CURRENT;
-    }
-    long changedHash =
-        lease.isSuperseded
-            ? StaleFinder.UNKNOWN_KEY
-            : commits.writeCommit(task, stored, computation, result.getValue(), lease.counter);
-    if (changedHash == CommitWriter.LACKS_MEMORY) {
-      leases.failForMemory(lease, computation, "a value of " + valueBytes + " bytes");
-      return Outcome.OUTCOME_LIMIT_EXCEEDED;
-    }
-    if (changedHash == CommitWriter.AWAITS_MEMORY_REPORT) {
-      leases.deferForMemory(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
-      return Outcome.OUTCOME_TOKEN_SUPERSEDED;
-    }
-    if (changedHash != CommitWriter.COMMITTED) {
-      tasks.setHints(task, computation.getInputRefs());
-      tasks.recordSupersededRun(task, changedHash);
-      task.getOrCreateHistory().supersededRunNanos = term.loop().getNanoTime() - lease.grantedNanos;
-      leases.release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
-      return Outcome.OUTCOME_EVIDENCE_SUPERSEDED;
+    RecordView stored = Objects.requireNonNull(term.log().readLatest(task.hash, recordBuffer));
+    CommitWriter.Status status =
+        commits.writeCommit(
+            task, stored, computation, result.getValue(), lease.counter, lease.isSuperseded, now);
+    if (status != CommitWriter.Status.COMMITTED) {
+      return rejectCommit(lease, computation, status, valueBytes, now);
     }
     MoveCounter moves = task.function.findMoveCounter(term.evidence());
     if (moves != null) {
-      moves.recordCommit(stored, result.getValue(), task.function.getHash(), term.evidence());
+      moves.recordCommit(
+          stored.toRecord(), result.getValue(), task.function.getHash(), term.evidence());
     }
     leases.end(lease, null);
     tasks.remove(task);
     return Outcome.OUTCOME_ACCEPTED;
+  }
+
+  private Outcome rejectCommit(
+      ActiveLease lease,
+      Computation computation,
+      CommitWriter.Status status,
+      int valueBytes,
+      long now) {
+    Task task = lease.task;
+    return switch (status) {
+      case FACT_CURRENT -> {
+        leases.end(lease, Outcome.OUTCOME_FACT_CURRENT);
+        tasks.remove(task);
+        yield Outcome.OUTCOME_FACT_CURRENT;
+      }
+      case LACKS_MEMORY -> {
+        leases.failForMemory(lease, computation, "a value of " + valueBytes + " bytes");
+        yield Outcome.OUTCOME_LIMIT_EXCEEDED;
+      }
+      case AWAITS_MEMORY_REPORT -> {
+        leases.deferForMemory(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+        yield Outcome.OUTCOME_TOKEN_SUPERSEDED;
+      }
+      default -> {
+        tasks.setHints(task, computation.getInputRefs());
+        tasks.recordSupersededRun(
+            task,
+            lease.isSuperseded ? StaleFinder.UNKNOWN_KEY : commits.findChangedKey(computation));
+        task.getOrCreateHistory().supersededRunNanos = now - lease.grantedNanos;
+        leases.release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
+        yield Outcome.OUTCOME_EVIDENCE_SUPERSEDED;
+      }
+    };
   }
 
   void fillStatus(LeaderStatus.Builder status) {

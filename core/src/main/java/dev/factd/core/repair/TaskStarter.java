@@ -5,11 +5,13 @@ import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.InputCursor;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.GuardedInputException;
 import dev.factd.core.repair.input.ImportRefusedException;
+import dev.factd.core.repair.input.InputBuffer;
 import dev.factd.core.repair.input.InputResolver;
 import dev.factd.core.repair.input.ResolvedInput;
 import dev.factd.core.repair.policy.Repair;
@@ -18,6 +20,7 @@ import dev.factd.core.repair.worker.Offer;
 import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.FunctionBuckets;
+import dev.factd.protocol.Lease;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +55,11 @@ final class TaskStarter {
   private final CommitWriter commits;
 
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
+  private final InputCursor hintCursor = new InputCursor();
+  private final InputBuffer inputs = new InputBuffer(Lease.INPUTS_FIELD_NUMBER);
+  private final List<InputRef> missingInputs = new ArrayList<>();
+  // Whether the function would read the values of the stored commit, apart from missingInputs.
+  private boolean areValuesUnchanged;
   private long cutoffCount;
 
   TaskStarter(
@@ -105,16 +113,22 @@ final class TaskStarter {
       return;
     }
     FactRecord record = task.isQueued() ? findStaleRecord(task) : null;
-    List<ResolvedInput> inputs = record == null ? null : resolveHints(task, record, offer != null);
-    if (record == null || inputs == null) {
+    if (record == null || !resolveHints(task, record, offer != null)) {
       return;
     }
+    boolean isUnchanged = missingInputs.isEmpty() && wouldRepeatRun(task, record);
     Computation computation =
         new Computation(
-            task.hash, keyRevision, functionEntry, functionRevision, changeCount, inputs);
-    if (task.hints == null && isUnchanged(task, record, inputs)) {
+            task.hash,
+            keyRevision,
+            functionEntry,
+            functionRevision,
+            function.getVersion(),
+            changeCount,
+            isUnchanged ? inputs.getInputs() : inputs.copyAttachedInputs());
+    if (isUnchanged) {
       queue.recordStart(LEADER_COST_NANOS);
-      recommit(task, record, computation);
+      recommit(task, record, computation, now);
     } else if (offer == null) {
       queue.recordStart(LEADER_COST_NANOS);
       tasks.waitForWorker(task);
@@ -127,7 +141,7 @@ final class TaskStarter {
       tasks.backOff(task, SUSPECT_BACKOFF_COUNT);
     } else {
       queue.recordStart(function.getMeanComputeNanos());
-      leases.grant(task, record, computation, offer, now);
+      leases.grant(task, record, computation, inputs, offer, now);
     }
   }
 
@@ -188,91 +202,72 @@ final class TaskStarter {
     resolver.prefetchInputs(records);
   }
 
-  /** Returns the hints that are VALID, or null if the task now waits for the others. */
-  private @Nullable List<ResolvedInput> resolveHints(
-      Task task, FactRecord record, boolean hasWorker) {
-    List<InputRef> hints = task.hints != null ? task.hints : record.getInputs();
-    List<ResolvedInput> inputs = new ArrayList<>(hints.size());
+  /**
+   * Puts the hints that are VALID in {@link #inputs}, and the others in {@link #missingInputs}.
+   * Returns false if the task now waits.
+   */
+  private boolean resolveHints(Task task, FactRecord record, boolean hasWorker) {
+    inputs.reset(record.getParametersLength());
+    missingInputs.clear();
+    areValuesUnchanged = task.hints == null && record.isCommitted() && !record.hasStaleMark();
     boolean isRestored = task.attempt != null && task.attempt.isRestored;
     if (!hasWorker && !record.isCommitted() && !isRestored) {
-      return inputs;
+      return true;
     }
-    List<InputRef> missing = new ArrayList<>();
-    long byteCount = 0;
-    for (InputRef hint : hints) {
-      ResolvedInput input;
-      try {
-        input = resolver.resolveInput(hint);
-      } catch (RequestException _) {
+    try {
+      resolveInputs(task.hints != null ? hintCursor.wrap(task.hints) : hintCursor.wrap(record));
+    } catch (RequestException _) {
+      tasks.defer(task, 0);
+      return false;
+    } catch (GuardedInputException _) {
+      queue.recordStart(LEADER_COST_NANOS);
+      tasks.waitForGuard(task);
+      return false;
+    } catch (ImportRefusedException e) {
+      if (e.isTemporary()) {
         tasks.defer(task, 0);
-        return null;
-      } catch (GuardedInputException _) {
-        queue.recordStart(LEADER_COST_NANOS);
-        tasks.waitForGuard(task);
-        return null;
-      } catch (ImportRefusedException e) {
-        if (e.isTemporary()) {
-          tasks.defer(task, 0);
-          return null;
-        }
-        // The run may not need the hint. Otherwise its read fails it.
-        return inputs;
+        return false;
       }
-      if (input != null) {
-        // No lease carries the values past this size.
-        inputs.add(byteCount < LeaseTable.MAX_ATTACHED_BYTES ? input : input.withoutLargeValue());
-        byteCount += input.getByteCount();
-      } else {
-        missing.add(hint);
-      }
+      // The run may not need the hint. Otherwise its read fails it.
+      areValuesUnchanged = false;
+      return true;
     }
-    if (task.hasReceivedInputs && !missing.isEmpty()) {
+    if (task.hasReceivedInputs && !missingInputs.isEmpty()) {
       tasks.recordSupersededWait(task);
     }
     task.hasReceivedInputs = false;
-    if (missing.isEmpty() || !InputWaits.mayWait(task)) {
+    if (missingInputs.isEmpty() || !InputWaits.mayWait(task)) {
       if (task.attempt != null && isRestored) {
         tasks.endRestoredWait(task, task.attempt);
       }
-      return inputs;
+      return true;
     }
     if (!waits.admitsWait(task)) {
       queue.getPolicy().pauseFlow();
-      return null;
-    }
-    queue.getPolicy().recordWait();
-    waits.startWait(
-        task,
-        missing,
-        task.hints == null
-            && missing.size() == 1
-            && areOthersUnchanged(task, record, inputs, missing.getFirst()));
-    cycles.watchTask(task);
-    return null;
-  }
-
-  /** Whether the function would read the same values as in the stored commit. */
-  private boolean isUnchanged(Task task, FactRecord record, List<ResolvedInput> inputs) {
-    return areUnchanged(task, record, record.getInputs(), inputs);
-  }
-
-  /** Whether the function would repeat the stored commit's run until it reads {@code missing}. */
-  private boolean areOthersUnchanged(
-      Task task, FactRecord record, List<ResolvedInput> inputs, InputRef missing) {
-    List<InputRef> stored = new ArrayList<>(record.getInputs());
-    stored.removeIf(input -> input.getHash() == missing.getHash());
-    return areUnchanged(task, record, stored, inputs);
-  }
-
-  private boolean areUnchanged(
-      Task task, FactRecord record, List<InputRef> stored, List<ResolvedInput> inputs) {
-    if (!record.isCommitted() || record.hasStaleMark() || inputs.size() != stored.size()) {
       return false;
     }
-    for (int index = 0; index < stored.size(); index++) {
-      if (inputs.get(index).valueVersion() > stored.get(index).getVersion()) {
-        return false;
+    queue.getPolicy().recordWait();
+    waits.startWait(task, missingInputs, missingInputs.size() == 1 && wouldRepeatRun(task, record));
+    cycles.watchTask(task);
+    return false;
+  }
+
+  private void resolveInputs(InputCursor hint) {
+    while (hint.advance()) {
+      ResolvedInput input = resolver.resolveInput(hint);
+      if (input == null) {
+        missingInputs.add(hint.toRef());
+      } else {
+        inputs.addInput(input);
+        areValuesUnchanged &= !input.hasValueChangedSince(hint.getVersion());
       }
+    }
+  }
+
+  /** Whether the function would repeat the stored commit's run, until it reads a missing input. */
+  private boolean wouldRepeatRun(Task task, FactRecord record) {
+    if (!areValuesUnchanged) {
+      return false;
     }
     Closure closure = closureBuilder.expandClosure(record);
     long functionHash = task.function.getHash();
@@ -283,20 +278,22 @@ final class TaskStarter {
   }
 
   /** Early cutoff: commits the stored value with new input versions, and no worker runs. */
-  private void recommit(Task task, FactRecord stored, Computation computation) {
+  private void recommit(Task task, FactRecord stored, Computation computation, long now) {
     // No barrier has followed these reads, so another leader's commit may be ahead of the table.
     // The commit would then claim a revision at which it was not current.
     if (computation.getNewestRevision() > term.evidence().getRevision()) {
       tasks.defer(task, 0);
       return;
     }
-    long result =
-        commits.writeCommit(task, stored, computation, stored.getValue(), leases.takeCounter());
-    if (result == CommitWriter.LACKS_MEMORY || result == CommitWriter.AWAITS_MEMORY_REPORT) {
+    CommitWriter.Status result =
+        commits.writeCommit(
+            task, stored, computation, stored.getValue(), leases.takeCounter(), false, now);
+    if (result == CommitWriter.Status.LACKS_MEMORY
+        || result == CommitWriter.Status.AWAITS_MEMORY_REPORT) {
       // The hints cause a run, whose result then waits or fails.
       tasks.setHints(task, computation.getInputRefs());
     }
-    if (result == CommitWriter.COMMITTED) {
+    if (result == CommitWriter.Status.COMMITTED) {
       cutoffCount++;
       tasks.remove(task);
     } else {

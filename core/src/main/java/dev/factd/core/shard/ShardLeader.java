@@ -2,7 +2,6 @@ package dev.factd.core.shard;
 
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.fact.FactStore;
-import dev.factd.core.fact.InputRef;
 import dev.factd.core.fact.RecordEncoder;
 import dev.factd.core.fact.SplitState;
 import dev.factd.core.inspect.FactInspector;
@@ -105,8 +104,8 @@ public final class ShardLeader implements LeaderLog.Listener {
   /** Gives the repairs what they need from the node and from the other parts of this leader. */
   private final class NodeServices implements RepairHost {
     @Override
-    public int getShard(InputRef input) {
-      return input.getShard(shardMap);
+    public ShardMap getShardMap() {
+      return shardMap;
     }
 
     @Override

@@ -60,6 +60,8 @@ public record MemorySize(long heapBytes, long offHeapBytes, long hugeArrayBytes)
 
   /** Returns this difference with 0 for each negative part. */
   public MemorySize getIncrease() {
-    return new MemorySize(Math.max(0, heapBytes), Math.max(0, offHeapBytes));
+    return heapBytes <= 0 && offHeapBytes <= 0
+        ? ZERO
+        : new MemorySize(Math.max(0, heapBytes), Math.max(0, offHeapBytes));
   }
 }

@@ -50,7 +50,7 @@ public final class NativeMemory {
    * Turns the load of {@code value} into a prefetch. The compiler removes a load that has no use,
    * even a volatile one, and the processor runs ahead of this predictable branch.
    */
-  static void retainLoad(long value) {
+  public static void retainLoad(long value) {
     if (value == UNLIKELY_VALUE) {
       retainedValue = value;
     }

@@ -269,7 +269,7 @@ class HeapBudgetTest {
   @Test
   void leasesWithManyInputsAreGrantedAFewAtATime() {
     try (TestCluster context = new TestCluster(1)) {
-      setHeapBytes(context, 8 * 300_000);
+      setHeapBytes(context, 8 * 45_000);
       List<Key> rows = IntStream.range(0, 500).mapToObj(row -> Key.ofEvidence("r" + row)).toList();
       for (int index = 0; index < 10; index++) {
         context.defineFact(

@@ -1,6 +1,7 @@
 package dev.factd.core.repair.index;
 
 import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.ClosureView;
 import dev.factd.core.index.ClosureIndex;
 import dev.factd.core.index.DependentSearch;
 import dev.factd.core.log.LeaderTerm;
@@ -24,7 +25,7 @@ public final class DependencyIndex {
   }
 
   /** Returns what the postings of a first commit with {@code closure} add to the index. */
-  public static MemorySize estimatePostings(Closure closure) {
+  public static MemorySize estimatePostings(ClosureView closure) {
     // The fact's own key gets none.
     int postingCount = Math.max(0, closure.getEntryCount() - 1) + closure.getSegmentCount();
     return MemorySize.ofOffHeap((long) ClosureIndex.POSTING_BYTES * postingCount);

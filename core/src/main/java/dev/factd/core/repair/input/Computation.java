@@ -3,9 +3,10 @@ package dev.factd.core.repair.input;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import dev.factd.core.fact.ClosureBuilder;
-import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.InputList;
 import dev.factd.core.fact.InputRef;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -13,8 +14,8 @@ import java.util.List;
  * Everything that one run of a function depends on.
  *
  * @param keyRevision the version of the fact's own key in the evidence table
- * @param functionHash the entry of the function for the fact's bucket
- * @param functionRevision the version of that entry in the evidence table
+ * @param functionRevision the version of {@code functionHash} in the evidence table
+ * @param functionVersion the version that the run's worker has announced
  * @param changeCount the evidence table's change count before any of the versions was checked
  */
 public record Computation(
@@ -22,9 +23,9 @@ public record Computation(
     long keyRevision,
     long functionHash,
     long functionRevision,
+    int functionVersion,
     long changeCount,
-    List<ResolvedInput> inputs) {
-
+    InputList inputs) {
   /** Leaves out the inputs at {@code unreadIndexes}. Indexes out of range are ignored. */
   public Computation withoutInputs(List<Integer> unreadIndexes) {
     return selectInputs(unreadIndexes, List.of());
@@ -35,22 +36,32 @@ public record Computation(
     if (unreadIndexes.isEmpty() && readOrder.isEmpty()) {
       return this;
     }
+    int count = inputs.getCount();
     BitSet isExcluded = new BitSet();
-    unreadIndexes.stream().filter(i -> i >= 0 && i < inputs.size()).forEach(isExcluded::set);
-    List<ResolvedInput> read = new ArrayList<>();
-    for (int index : Iterables.concat(readOrder, ContiguousSet.closedOpen(0, inputs.size()))) {
-      if (index >= 0 && index < inputs.size() && !isExcluded.get(index)) {
+    unreadIndexes.stream().filter(i -> i >= 0 && i < count).forEach(isExcluded::set);
+    IntList readIndexes = new IntArrayList();
+    for (int index : Iterables.concat(readOrder, ContiguousSet.closedOpen(0, count))) {
+      if (index >= 0 && index < count && !isExcluded.get(index)) {
         isExcluded.set(index);
-        read.add(inputs.get(index));
+        readIndexes.add(index);
       }
     }
-    return new Computation(
-        factHash, keyRevision, functionHash, functionRevision, changeCount, read);
+    return withInputs(inputs.select(readIndexes));
   }
 
   public Computation withoutAnyInput() {
+    return withInputs(new InputList());
+  }
+
+  private Computation withInputs(InputList otherInputs) {
     return new Computation(
-        factHash, keyRevision, functionHash, functionRevision, changeCount, List.of());
+        factHash,
+        keyRevision,
+        functionHash,
+        functionRevision,
+        functionVersion,
+        changeCount,
+        otherInputs);
   }
 
   public void addOwnEntries(ClosureBuilder closure) {
@@ -59,36 +70,20 @@ public record Computation(
   }
 
   public void addTo(ClosureBuilder closure) {
-    for (ResolvedInput input : inputs) {
-      input.addTo(closure);
-    }
+    inputs.addClosuresTo(closure);
     addOwnEntries(closure);
   }
 
   public List<InputRef> getInputRefs() {
-    List<InputRef> refs = new ArrayList<>(inputs.size());
-    for (ResolvedInput input : inputs) {
-      refs.add(input.ref());
-    }
-    return refs;
+    return inputs.toRefs();
   }
 
   /** Returns the first revision at which all inputs are known to exist. */
   public long getNewestRevision() {
-    long revision = 0;
-    for (ResolvedInput input : inputs) {
-      FactRecord fact = input.fact();
-      revision =
-          Math.max(revision, fact == null ? input.ref().getVersion() : fact.getValidatedRevision());
-    }
-    return revision;
+    return inputs.getNewestRevision();
   }
 
   public int getDepth() {
-    int depth = 1;
-    for (ResolvedInput input : inputs) {
-      depth = Math.max(depth, input.fact() == null ? 1 : input.fact().getDepth() + 1);
-    }
-    return depth;
+    return inputs.getMaxDepth() + 1;
   }
 }

@@ -1,11 +1,14 @@
 package dev.factd.core.repair.input;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.InputCursor;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.fact.ReadBatch;
+import dev.factd.core.fact.RecordBuffer;
 import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.fact.SegmentTransfer;
 import dev.factd.core.log.LeaderTerm;
@@ -49,6 +52,9 @@ public final class InputResolver {
   private final DependencyIndex index;
   private final MemoryAdmission admission;
   private final ReadBatch readBatch = new ReadBatch(ReadBatch.CAPACITY);
+  private final InputCursor cursor = new InputCursor();
+  private final RecordBuffer localCopy = new RecordBuffer();
+  private final ResolvedInput resolved = new ResolvedInput();
   // Least recently used first.
   private final Object2ObjectLinkedOpenCustomHashMap<InputRef, Copy> copies =
       new Object2ObjectLinkedOpenCustomHashMap<>(InputRef.KEY_EQUALITY);
@@ -65,34 +71,46 @@ public final class InputResolver {
   /** Starts to load the local copies of the records' first input facts into the CPU cache. */
   public void prefetchInputs(List<FactRecord> records) {
     for (FactRecord record : records) {
-      List<InputRef> inputs = record.getInputs();
-      for (int position = 0; position < inputs.size() && !readBatch.isFull(); position++) {
-        InputRef input = inputs.get(position);
-        if (input.isFact()) {
-          readBatch.add(router.getLocalStore(router.getShard(input)), input.getHash());
+      for (cursor.wrap(record); !readBatch.isFull() && cursor.advance(); ) {
+        if (cursor.isFact()) {
+          readBatch.add(findLocalStore(cursor), cursor.getHash());
         }
       }
     }
     readBatch.prefetch();
   }
 
+  private @Nullable FactStore findLocalStore(InputCursor fact) {
+    return router.getLocalStore(fact.getShard(router.getShardMap()));
+  }
+
+  /** See {@link #resolveInput(InputCursor)}. */
+  public @Nullable ResolvedInput resolveInput(InputRef input) {
+    return resolveInput(cursor.moveTo(input));
+  }
+
   /**
    * Returns null for a fact of which this node has no current copy. Throws UNAVAILABLE for evidence
    * while the node loads a snapshot of it, {@link GuardedInputException} for guarded evidence, and
-   * {@link ImportRefusedException} for a fact.
+   * {@link ImportRefusedException} for a fact. The result is valid until the next call, or until
+   * {@code input} advances.
    */
-  public @Nullable ResolvedInput resolveInput(InputRef input) {
+  public @Nullable ResolvedInput resolveInput(InputCursor input) {
     if (!input.isFact()) {
       return readEvidence(input);
     }
-    FactStore source = router.getLocalStore(router.getShard(input));
-    FactRecord record = source == null ? null : source.findCurrent(input.getHash(), input.getKey());
+    FactStore source = findLocalStore(input);
     if (source != null
-        && record != null
-        && importSegments(record.getListedClosure(), source.getSegments()::get, true)) {
-      return ResolvedInput.of(input, record);
+        && source.readCurrent(input.getHash(), input.getKeyArray(), input.getKeyLength(), localCopy)
+        && (localCopy.getListedClosure().getSegmentCount() == 0
+            || importSegments(localCopy.getListedClosure(), source.getSegments()::get, true))) {
+      return resolved.setFact(input, localCopy);
     }
-    Copy copy = copies.getAndMoveToLast(input);
+    return readRemoteCopy(input);
+  }
+
+  private @Nullable ResolvedInput readRemoteCopy(InputCursor input) {
+    Copy copy = copies.getAndMoveToLast(input.toRef());
     if (copy != null
         && copy.refusal() != null
         && term.loop().getNanoTime() - copy.receivedNanos() < IMPORT_RETRY_NANOS) {
@@ -102,7 +120,7 @@ public final class InputResolver {
             && copy.refusal() == null
             && term.store().isCurrent(copy.record())
             && !term.evidence().hasDroppedTombstonesAfter(copy.checkedRevision())
-        ? ResolvedInput.of(input, copy.record())
+        ? resolved.setFact(input, copy.record())
         : null;
   }
 
@@ -121,24 +139,22 @@ public final class InputResolver {
     }
   }
 
-  private ResolvedInput readEvidence(InputRef input) {
+  private ResolvedInput readEvidence(InputCursor input) {
     long absentVersion = term.evidence().getAbsentVersion();
     RootRecord row = term.evidence().getRecord(input.getHash());
     // After the read: a guard is visible before any row that a later revision writes under it.
     SystemRecordIndex guards = term.evidence().getSystemRecords();
-    if (guards.hasGuard() && guards.findGuardedPrefix(input.getKeyText()) != null) {
+    if (guards.hasGuard() && guards.findGuardedPrefix(input.toRef().getKeyText()) != null) {
       throw new GuardedInputException();
     }
     if (row == null) {
-      return new ResolvedInput(input.withVersion(absentVersion, true), 0, ByteString.EMPTY, null);
+      return resolved.setEvidence(input, absentVersion, 0, null);
     }
     // The row of another key with the same hash still has the version that closures compare.
-    boolean isAbsent = row.isDeleted() || !row.key().equals(input.copyKey());
-    return new ResolvedInput(
-        input.withVersion(row.version(), isAbsent),
-        row.valueVersion(),
-        isAbsent ? ByteString.EMPTY : row.value(),
-        null);
+    ByteString key = UnsafeByteOperations.unsafeWrap(input.getKeyArray(), 0, input.getKeyLength());
+    boolean isAbsent = row.isDeleted() || !row.key().equals(key);
+    return resolved.setEvidence(
+        input, row.version(), row.valueVersion(), isAbsent ? null : row.value());
   }
 
   /** Caches a commit from {@code message}. A missing segment makes the copy not current. */

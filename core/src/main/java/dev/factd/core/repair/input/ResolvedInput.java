@@ -1,71 +1,87 @@
 package dev.factd.core.repair.input;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.fact.ClosureBuilder;
-import dev.factd.core.fact.FactRecord;
-import dev.factd.core.fact.FactStore;
-import dev.factd.core.fact.InputRef;
-import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.fact.InputCursor;
+import dev.factd.core.fact.InputList;
+import dev.factd.core.fact.RecordView;
+import dev.factd.core.table.ByteWriter;
+import dev.factd.core.table.ProtoFields;
 import dev.factd.protocol.Input;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An input as the leader read it. The leader, not the worker, is the authority on versions.
- *
- * @param valueVersion the version that last changed the value
- * @param fact null for an evidence record
+ * The input that an {@link InputResolver} has read last. Its next read reuses this instance. The
+ * leader, not the worker, is the authority on versions.
  */
-public record ResolvedInput(
-    InputRef ref, long valueVersion, ByteString value, @Nullable FactRecord fact) {
-  private static final int MAX_RETAINED_VALUE_BYTES = 1024;
-  // This record, its InputRef and ByteString, and the headers of their arrays.
-  private static final int OVERHEAD_BYTES = 176;
-  private static final int FACT_OVERHEAD_BYTES = 112;
+public final class ResolvedInput {
+  // The tags and lengths of a message, and its version.
+  private static final int OVERHEAD_BYTES = 16;
 
-  public static ResolvedInput of(InputRef input, FactRecord fact) {
-    return new ResolvedInput(
-        input.withVersion(fact.getVersion(), false), fact.getValueVersion(), fact.getValue(), fact);
+  private InputCursor key = new InputCursor();
+  private long version;
+  private long valueVersion;
+  private boolean isAbsent;
+  private ByteString evidenceValue = ByteString.EMPTY;
+  private @Nullable RecordView fact;
+
+  ResolvedInput setEvidence(
+      InputCursor input, long rowVersion, long rowValueVersion, @Nullable ByteString value) {
+    key = input;
+    version = rowVersion;
+    valueVersion = rowValueVersion;
+    isAbsent = value == null;
+    evidenceValue = value == null ? ByteString.EMPTY : value;
+    fact = null;
+    return this;
   }
 
-  /** Drops a large value that has been sent or will not be, since a commit needs only versions. */
-  public ResolvedInput withoutLargeValue() {
-    return value.size() <= MAX_RETAINED_VALUE_BYTES
-        ? this
-        : new ResolvedInput(
-            ref, valueVersion, ByteString.EMPTY, fact == null ? null : fact.withoutValue());
+  ResolvedInput setFact(InputCursor input, RecordView commit) {
+    setEvidence(input, commit.getVersion(), commit.getValueVersion(), ByteString.EMPTY);
+    fact = commit;
+    return this;
+  }
+
+  /** Whether the value has changed since {@code readVersion}. */
+  public boolean hasValueChangedSince(long readVersion) {
+    return valueVersion > readVersion;
   }
 
   public void addTo(ClosureBuilder closure) {
     if (fact == null) {
-      closure.addEvidence(ref);
+      closure.addEvidence(key.toRef().withVersion(version, isAbsent));
     } else {
       fact.addClosureTo(closure);
     }
   }
 
-  public boolean isCurrent(EvidenceTable evidence, FactStore store) {
-    return fact == null
-        ? evidence.getVersion(ref.getHash()) <= ref.getVersion()
-        : store.isCurrent(fact);
+  public void addTo(InputList inputs) {
+    if (fact == null) {
+      inputs.addKey(key, version, isAbsent);
+    } else {
+      inputs.addCommit(key, fact);
+    }
   }
 
+  /** Returns about the size of the input's message. */
   public int getByteCount() {
-    return ref.getKey().length + value.size() + 16;
+    return key.getKeyLength()
+        + (fact == null ? evidenceValue.size() : fact.getValueLength())
+        + OVERHEAD_BYTES;
   }
 
-  public int getHeapBytes() {
-    return OVERHEAD_BYTES
-        + ref.getKey().length
-        + (fact == null ? value.size() : FACT_OVERHEAD_BYTES + fact.getBytes().length);
-  }
-
-  public Input toMessage() {
-    return Input.newBuilder()
-        .setKindValue(ref.getKind())
-        .setKeyBytes(UnsafeByteOperations.unsafeWrap(ref.getKey()))
-        .setVersion(ref.getPublicVersion())
-        .setValue(value)
-        .build();
+  /** Appends the input as an {@link Input} field of another message. */
+  public void writeMessage(ByteWriter writer, int fieldNumber) {
+    int start = ProtoFields.beginField(writer, fieldNumber);
+    ProtoFields.writeVarint(writer, Input.KIND_FIELD_NUMBER, key.getKind());
+    ProtoFields.writeBytes(
+        writer, Input.KEY_FIELD_NUMBER, key.getKeyArray(), 0, key.getKeyLength());
+    ProtoFields.writeVarint(writer, Input.VERSION_FIELD_NUMBER, isAbsent ? 0 : version);
+    if (fact == null) {
+      ProtoFields.writeBytes(writer, Input.VALUE_FIELD_NUMBER, evidenceValue);
+    } else {
+      fact.writeValueField(writer, Input.VALUE_FIELD_NUMBER);
+    }
+    writer.endBytes(start);
   }
 }

@@ -3,12 +3,17 @@ package dev.factd.core.repair.input;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.wire.ShardMessage;
+import dev.factd.protocol.ShardMap;
 import org.jspecify.annotations.Nullable;
 
 /** Locates the other shards. */
 public interface ShardRouter {
+  ShardMap getShardMap();
+
   /** Returns the shard that owns an input fact. */
-  int getShard(InputRef input);
+  default int getShard(InputRef input) {
+    return input.getShard(getShardMap());
+  }
 
   /** Returns this node's replica of a shard, if it has one that has caught up. */
   @Nullable FactStore getLocalStore(int shard);

@@ -1,6 +1,6 @@
 package dev.factd.core.repair.worker;
 
-import dev.factd.protocol.LeaseBatch;
+import dev.factd.core.table.ByteWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +18,10 @@ public final class WorkerLink {
   final WorkerSession session;
   final Map<FunctionState, List<Offer>> offers = new LinkedHashMap<>();
   final LeaseWindow window = new LeaseWindow();
-  final LeaseBatch.Builder unsentLeases = LeaseBatch.newBuilder();
-  long unsentBytes;
+
+  // The state of LeaseBatches.
+  @Nullable ByteWriter unsentLeases;
+  int unsentLeaseCount;
   boolean hasUrgentLease;
 
   /** A barrier and a leadership check have passed since this leader learned of the stream. */
@@ -96,8 +98,7 @@ public final class WorkerLink {
 
   /** Whether a further lease would probably start at once. */
   boolean hasIdleSlots() {
-    int heldCount =
-        Math.max(leaseCount, session.getHeldLeaseCount() + unsentLeases.getLeasesCount());
+    int heldCount = Math.max(leaseCount, session.getHeldLeaseCount() + unsentLeaseCount);
     return heldCount < session.getSlotCount() * 3 / 4;
   }
 

@@ -1,8 +1,8 @@
 package dev.factd.core.repair.worker;
 
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.table.ByteWriter;
 import dev.factd.protocol.FunctionOffer;
-import dev.factd.protocol.Lease;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** A shard leader's workers and their functions. It chooses the worker for each lease. */
 public final class WorkerPool {
 
-  // Smaller batches are not visible to the stream's limit until the scheduler's step ends.
-  private static final int MAX_BATCH_BYTES = 256 << 10;
-
   private final LeaderTerm term;
   private final IntSupplier shardCount;
   private final Consumer<FunctionState> onFunctionChange;
@@ -27,7 +24,7 @@ public final class WorkerPool {
   private final FunctionTable functions;
   // Has every worker with room for a lease, in the order of their turns, and may have others.
   private final SequencedSet<WorkerLink> candidates = new LinkedHashSet<>();
-  private final List<WorkerLink> linksWithUnsentLeases = new ArrayList<>();
+  private final LeaseBatches batches;
   private final WorkerAffinity affinity;
   private long roundTripNanos;
 
@@ -38,6 +35,7 @@ public final class WorkerPool {
     this.shardCount = shardCount;
     this.onFunctionChange = onFunctionChange;
     functions = new FunctionTable(term.evidence(), term.loop().getNanoTime());
+    batches = new LeaseBatches(term.shard(), term.number());
     affinity = new WorkerAffinity(term.shard(), links.values(), candidates::add);
   }
 
@@ -175,22 +173,17 @@ public final class WorkerPool {
   }
 
   /** Adds a lease to the next {@link #sendLeases}, and returns the slots that it takes. */
-  public double addLease(Offer offer, Lease.Builder lease, long byteCount, long now) {
+  public double addLease(Offer offer, ByteWriter lease, boolean isUrgent, long now) {
     WorkerLink link = offer.getWorker();
-    if (link.unsentLeases.getLeasesCount() == 0) {
-      linksWithUnsentLeases.add(link);
-    }
-    link.unsentLeases.addLeases(lease);
+    boolean isBatchFull = batches.addLease(link, lease, isUrgent);
     link.leaseCount++;
-    link.hasUrgentLease |= lease.getPriority() > 1;
     offer.postponeProbe(now);
     // A message costs far more than a lease, so a worker keeps its turn while it has idle slots,
     // or until it has a batch in proportion to the leases that it holds.
-    if (!link.hasIdleSlots() && link.unsentLeases.getLeasesCount() >= link.leaseCount / 4) {
+    if (!link.hasIdleSlots() && link.unsentLeaseCount >= link.leaseCount / 4) {
       candidates.addLast(link);
     }
-    link.unsentBytes += byteCount;
-    if (link.unsentBytes >= MAX_BATCH_BYTES) {
+    if (isBatchFull) {
       sendLeases(now);
     }
     return link.window.acquireSlots(
@@ -208,14 +201,7 @@ public final class WorkerPool {
   }
 
   public void sendLeases(long now) {
-    for (WorkerLink link : linksWithUnsentLeases) {
-      link.unsentLeases.setShard(term.shard()).setTerm(term.number());
-      link.session.sendLeases(link.unsentLeases, link.hasUrgentLease, now);
-      link.unsentLeases.clear();
-      link.unsentBytes = 0;
-      link.hasUrgentLease = false;
-    }
-    linksWithUnsentLeases.clear();
+    batches.sendAll(now);
   }
 
   /** Applies heartbeats, and forgets the functions that nothing uses. */

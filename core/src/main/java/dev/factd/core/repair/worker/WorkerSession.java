@@ -1,10 +1,11 @@
 package dev.factd.core.repair.worker;
 
+import dev.factd.core.api.EncodedResponse;
 import dev.factd.core.api.Session;
+import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.ProtoFields;
 import dev.factd.protocol.FunctionOffer;
-import dev.factd.protocol.Input;
-import dev.factd.protocol.LeaseBatch;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.ReadResponse;
@@ -12,7 +13,6 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
 import dev.factd.protocol.WorkerInfo;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** One worker's stream to this node. The stream's thread writes, and shard leaders read. */
@@ -111,23 +111,33 @@ public final class WorkerSession {
   }
 
   /** On a busy stream, a short delay lets the leases of the node's shards share one message. */
-  void sendLeases(LeaseBatch.Builder leases, boolean isUrgent, long now) {
+  void sendLeases(byte[] encodedBatch, boolean isUrgent, long now) {
     boolean isIdle = now - grantedNanos >= IDLE_NANOS;
     grantedNanos = now;
-    sink.sendDeferrableResponse(
-        WorkResponse.newBuilder().addLeases(leases).build(),
+    sink.sendEncodedResponse(
+        EncodedResponse.of(
+            WorkResponse.getDefaultInstance(), WorkResponse.LEASES_FIELD_NUMBER, encodedBatch),
         isUrgent || isIdle ? 0 : LEASE_DELAY_NANOS);
   }
 
-  public void answerRead(ReadRequest request, Outcome outcome, List<Input> inputs) {
-    ReadResponse.Builder response =
-        ReadResponse.newBuilder()
-            .setShard(request.getShard())
-            .setTerm(request.getTerm())
-            .setCounter(request.getCounter())
-            .setOutcome(outcome)
-            .addAllInputs(inputs);
-    sink.sendResponse(WorkResponse.newBuilder().addReads(response).build());
+  /** Sends a response without inputs. */
+  public void answerRead(ReadRequest request, Outcome outcome) {
+    answerRead(request, outcome, new ByteWriter(32));
+  }
+
+  /** Completes and sends {@code response}, which has the inputs of a {@link ReadResponse}. */
+  public void answerRead(ReadRequest request, Outcome outcome, ByteWriter response) {
+    ProtoFields.writeVarint(
+        response, ReadResponse.SHARD_FIELD_NUMBER, Integer.toUnsignedLong(request.getShard()));
+    ProtoFields.writeVarint(response, ReadResponse.TERM_FIELD_NUMBER, request.getTerm());
+    ProtoFields.writeVarint(response, ReadResponse.COUNTER_FIELD_NUMBER, request.getCounter());
+    ProtoFields.writeVarint(response, ReadResponse.OUTCOME_FIELD_NUMBER, outcome.getNumber());
+    sink.sendEncodedResponse(
+        EncodedResponse.of(
+            WorkResponse.getDefaultInstance(),
+            WorkResponse.READS_FIELD_NUMBER,
+            response.takeBytes()),
+        0);
   }
 
   public long getLastMessageNanos() {
