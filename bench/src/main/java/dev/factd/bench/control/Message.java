@@ -36,6 +36,8 @@ public sealed interface Message {
    * @param index among the {@code roleCount} participants of the role
    * @param clockId 0 if the participant shares the coordinator's clock
    * @param workload without its events
+   * @param rolloutFunctions the function of each rollout. Workers register those versions in
+   *     advance.
    */
   record Configure(
       int index,
@@ -44,6 +46,7 @@ public sealed interface Message {
       List<String> endpoints,
       Workload workload,
       List<Burst> bursts,
+      List<String> rolloutFunctions,
       Settings settings)
       implements Request {}
 

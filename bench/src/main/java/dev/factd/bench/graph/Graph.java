@@ -31,6 +31,9 @@ public final class Graph implements Oracle {
 
   private static final int ROLLOUT_BUCKET_BITS = 10;
 
+  // The same with or without a rollout, because participants get the workload without its events.
+  private static final int IDS_PER_FUNCTION = 1 << ROLLOUT_BUCKET_BITS;
+
   private final long seed;
   private final Map<String, Family> familiesByName = new HashMap<>();
   private final Family[] evidenceFamilies;
@@ -48,7 +51,7 @@ public final class Graph implements Oracle {
     hasDefinitionChanges = workload.isVerification();
     boolean hasRollout =
         workload.events().stream().anyMatch(Event.RolloutFunction.class::isInstance);
-    bucketCount = hasRollout ? 1 << ROLLOUT_BUCKET_BITS : 1;
+    bucketCount = hasRollout ? IDS_PER_FUNCTION : 1;
     List<Family> evidence = new ArrayList<>();
     workload
         .evidence()
@@ -63,7 +66,12 @@ public final class Graph implements Oracle {
     functions = new FactFunctionModel[facts.size()];
     probeFamily =
         new Family(
-            "bench.probe", false, recordCount + functions.length * bucketCount, 1, Long.BYTES, 0);
+            "bench.probe",
+            false,
+            recordCount + functions.length * IDS_PER_FUNCTION,
+            1,
+            Long.BYTES,
+            0);
     for (int index = 0; index < functions.length; index++) {
       Family family = facts.get(index);
       functions[index] =
@@ -175,7 +183,7 @@ public final class Graph implements Oracle {
 
   /** Returns the evidence ids that model the versions of a family's function, by bucket. */
   public List<Integer> listFunctionVersionIds(Family family) {
-    int firstId = recordCount + findFamilyIndex(factFamilies, family.firstId()) * bucketCount;
+    int firstId = recordCount + findFamilyIndex(factFamilies, family.firstId()) * IDS_PER_FUNCTION;
     return IntStream.range(firstId, firstId + bucketCount).boxed().toList();
   }
 
@@ -216,7 +224,7 @@ public final class Graph implements Oracle {
   @Override
   public long computeDigest(int fact, Inputs inputs) {
     int functionIndex = findFamilyIndex(factFamilies, fact);
-    inputs.readEvidence(recordCount + functionIndex * bucketCount + getBucket(fact));
+    inputs.readEvidence(recordCount + functionIndex * IDS_PER_FUNCTION + getBucket(fact));
     long parameter = 0;
     if (hasDefinitionChanges) {
       inputs.readEvidence(getInvalidationId(fact));
@@ -260,7 +268,7 @@ public final class Graph implements Oracle {
     }
     return isRecord(evidence)
         ? getEvidenceFamily(evidence).getKey(evidence)
-        : "function " + factFamilies[(evidence - recordCount) / bucketCount].name();
+        : "function " + factFamilies[(evidence - recordCount) / IDS_PER_FUNCTION].name();
   }
 
   private void addFamily(

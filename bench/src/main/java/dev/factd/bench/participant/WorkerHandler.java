@@ -8,7 +8,6 @@ import dev.factd.bench.graph.Graph;
 import dev.factd.bench.sample.AttemptSample;
 import dev.factd.bench.sample.SampleWriter;
 import dev.factd.bench.timing.Sleeps;
-import dev.factd.bench.workload.Event.RolloutFunction;
 import dev.factd.bench.workload.Workload;
 import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.AttemptOutcome;
@@ -21,6 +20,7 @@ import dev.factd.worker.Worker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -123,22 +123,15 @@ final class WorkerHandler implements RoleHandler {
     for (FactFunctionModel function : graph.getFunctions()) {
       String name = function.getFamily().name();
       int version = functionVersions.getOrDefault(name, 1);
-      for (long offset = countRollouts(name); offset >= 0; offset--) {
-        builder.register(name, version + (int) offset, fact -> computeValue(function, fact));
+      int rolloutCount = Collections.frequency(context.configuration().rolloutFunctions(), name);
+      for (int offset = 0; offset <= rolloutCount; offset++) {
+        builder.register(name, version + offset, fact -> computeValue(function, fact));
       }
     }
     builder.register(Workload.TRANSIENT_FUNCTION, 1, this::computeTransientValue);
     Worker started = builder.start();
     RoleContext.exitOnFailure(started.getTermination());
     return started;
-  }
-
-  /** The workers register the versions of rollouts in advance, so none of them has to restart. */
-  private long countRollouts(String function) {
-    return context.configuration().workload().events().stream()
-        .filter(
-            event -> event instanceof RolloutFunction rollout && rollout.facts().equals(function))
-        .count();
   }
 
   private void throwIfBroken() {

@@ -372,9 +372,12 @@ public final class Participants implements AutoCloseable {
 
   private Message.Configure createConfiguration(Member member) {
     List<Message.Burst> bursts = new ArrayList<>();
+    List<String> rolloutFunctions = new ArrayList<>();
     for (Event event : run.getWorkload().events()) {
       if (event instanceof Event.LookupBurst burst) {
         bursts.add(new Message.Burst(burst.atSeconds(), burst.durationSeconds(), burst.lookups()));
+      } else if (event instanceof Event.RolloutFunction rollout) {
+        rolloutFunctions.add(rollout.facts());
       }
     }
     return new Message.Configure(
@@ -384,6 +387,7 @@ public final class Participants implements AutoCloseable {
         run.getEndpoints(),
         run.getWorkload().withEvents(List.of()),
         bursts,
+        rolloutFunctions,
         settings);
   }
 }
