@@ -75,3 +75,26 @@ The default stays adaptive with a limit of 1 s, the largest limit near the ackno
   ([scenario-tests.md](scenario-tests.md)).
 - A reader saw an intermediate value of a coalesced revision ([staleness-detection.md](staleness-detection.md)).
 - Held writes could form an entry too large to replicate ([review.md](review.md)).
+
+## A single hold rule
+
+The holds of hot keys and of starved closures take about 650 lines. The candidate replaced both: all keys with running repairs are published at
+one interval, which doubles after an interval with a superseded repair, up to 8 s, and otherwise halves. `experiments/coalescing/single-rule.patch`
+applies to 4c7e89f6. These figures are from `simulation/bench --scale 0.05`, which is deterministic.
+
+| | Present rules | Single rule |
+| --- | --- | --- |
+| `fulwood-small.json`, churn: acknowledgement p99 | 1.0 s | 15.9 s |
+| Longest stale time | 13.9 s | 19.0 s |
+| VALID lookups of the dependents | 62% | 97% |
+| The storm beside the churn, over its floor | 2.45 | 1.08 |
+| `starved-totals.json`: storms over their floor | 1.18, 1.02 | 1.62, 1.45 |
+| Write p99 | 1.6 ms | 16.0 s |
+| `StarvationTest` and `CoalescingTest`, with a limit of 16 s | All pass | 48 of 70 cases fail |
+
+**The present rules stay.** Under a backlog some repair is superseded in every interval, so the interval always reaches its limit, and one starved
+fact then holds every contended key. The single rule frees slots only by refusing to publish. It also cannot hold a key that has not changed yet, which a closure with many
+keys needs. Counting superseded waits as well as superseded runs changed no figure by more than 3%.
+
+A change of the index exposed an accident: the deepest fact of a chain had been protected first, because it was found first. With another order, a chain of 2 s
+committed every 8 s instead of every 5 s. The deepest of the first 64 candidates is now chosen.

@@ -9,7 +9,7 @@ A new leader reads every record, to build its reverse index and to find the stal
 - **Packed closures.** Every replica has a row of key tags for each fact. A new leader scans the rows for the keys that changed since a logged
   watermark. The experiment idealizes this: rows have a fixed length, and the changed keys are given.
 - **An index with eager marks.** Every replica has the leader's append-only index. A change marks each dependent, and a commit removes the mark.
-- **An exact index with delayed searches** (`core.index`, chosen). A replica searches a change after one to two seconds, and lists only the dependents that are still stale.
+- **An exact index with delayed searches** (`core.index`, chosen). A replica searches a change after ten seconds, and lists only the dependents that are still stale.
   A new leader takes that list, and searches the younger changes itself.
 
 ## Measurement
@@ -37,13 +37,15 @@ Eager marks need a hand-off to each follower for each revision, and kept 38 fals
 - **Key sets are shared.** A fact has one posting for all its functions. A wide commit that repeats its keys adds one posting, where it added one for each key.
 - **The leader logs whether a commit keeps its keys.** A replica then reads neither record.
 - **A commit with new keys is checked when it applies,** if a revision has arrived since its validation. A revision counts as processed only after the earlier writes have applied.
+- **The leader logs a repaired revision** (`RepairWatermark`), and replicas drop the changes up to it unsearched. With a delay of one to two seconds and no watermark,
+  the searches took 9% of the engine's samples at the commit peak, and 16% at the write peak. Facts with a stale mark do not hold the watermark back.
+- **A search merges a block's buffer** once searches have read as many buffered words as the block has values.
 - **The keys of one revision visit a shared segment once.** 1,000 keys behind one segment used to visit each dependent 1,000 times.
 
 ## Costs and remaining work
 
 - Every replica indexes each first commit, and the index takes twice as much memory in total. Both work against the targets for load time and memory.
 - A restarted replica builds its index in one pass, of 25 s for 4.4 million facts. If all replicas restart together, repairs wait for that pass, as they did for the scan.
-- A logged watermark of repaired revisions would save the followers' searches. It is not built.
 - A killed leader on `fulwood-one-machine.json` has not been timed.
 
 ## Bug

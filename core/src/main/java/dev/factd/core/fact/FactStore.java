@@ -33,6 +33,9 @@ public final class FactStore {
     /** A commit has replaced one that had the same keys and no stale mark. */
     void onRecommit(long hash, long validatedRevision);
 
+    /** Each stored commit that a change up to {@code revision} has made stale has a stale mark. */
+    void onRepairedRevision(long revision);
+
     /** {@code delta} is 1 for a new segment, and -1 for a dropped one. */
     void onSegmentChange(long segmentId, Closure segment, int delta);
   }
@@ -290,6 +293,12 @@ public final class FactStore {
 
   void addSegment(long segmentId, byte[] encoding) {
     segments.add(segmentId, encoding);
+  }
+
+  void recordRepairedRevision(long revision) {
+    if (listener != null) {
+      listener.onRepairedRevision(revision);
+    }
   }
 
   void recordSweep(long revision) {

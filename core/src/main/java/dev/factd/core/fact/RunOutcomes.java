@@ -14,8 +14,8 @@ public final class RunOutcomes {
   private RunOutcomes() {}
 
   /** Returns the default instance if the fact has had no unsuccessful run since its commit. */
-  public static RunOutcome getOutcome(FactRecord record) {
-    FactAnnotations annotations = record.getAnnotations();
+  public static RunOutcome getOutcome(RecordView record) {
+    FactAnnotations annotations = record.toRecord().getAnnotations();
     if (annotations.hasOutcome() || record.hasValue() || !record.hasStaleMark()) {
       return annotations.getOutcome();
     }

@@ -40,6 +40,7 @@ public final class ShardEntry {
   // Since format 4.
   private static final int PUT_FACT_KEEPING_VALUE = 41;
   private static final int PUT_RECOMMIT = 42;
+  private static final int REPAIRED_REVISION = 50;
 
   private final ByteWriter writer = new ByteWriter();
 
@@ -143,6 +144,11 @@ public final class ShardEntry {
     writer.writeVarint(SWEEP).writeVarint(revision);
   }
 
+  /** See {@link FactStore.Listener#onRepairedRevision}. */
+  public void recordRepairedRevision(long revision) {
+    writer.writeVarint(REPAIRED_REVISION).writeVarint(revision);
+  }
+
   public void setSplitState(SplitState state) {
     writer.writeVarint(SET_SPLIT_STATE).writeBytes(state.encode());
   }
@@ -210,6 +216,7 @@ public final class ShardEntry {
                 operation == SUBSCRIBE_WITH_ID || operation == SUBSCRIBE_WITH_ID_AND_VALUES);
         case UNSUBSCRIBE -> outbox.unsubscribe(readText(reader), reader.readVarint());
         case ADVANCE_CURSOR -> outbox.advanceCursor(readText(reader), reader.readVarint());
+        case REPAIRED_REVISION -> store.recordRepairedRevision(reader.readVarint());
         case SWEEP -> store.recordSweep(reader.readVarint());
         case SET_SPLIT_STATE -> outbox.setSplitState(SplitState.decode(reader.readBytes()));
         case REPLACE_SUBSCRIPTIONS -> outbox.replaceSubscriptions(reader.readBytes());

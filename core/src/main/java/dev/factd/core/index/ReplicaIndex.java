@@ -1,5 +1,6 @@
 package dev.factd.core.index;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.factd.core.api.CoalescedTask;
@@ -8,11 +9,14 @@ import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.RecordBuffer;
+import dev.factd.core.fact.RecordView;
 import dev.factd.core.fact.RunOutcomes;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.LongTable;
 import dev.factd.core.table.RecordTable;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -25,16 +29,20 @@ import org.jspecify.annotations.Nullable;
  * other record. Runs on the shard loop. See journal/election-scan.md.
  *
  * <p>Invariant: each stale fact is in {@code staleHashes}, or is ahead of a running <em>pass</em>
- * over the table, or depends on a change that has not been searched. A change is searched one or
- * two seconds late, when most of its dependents have been repaired.
+ * over the table, or depends on a change that has not been searched. Most changes are never
+ * searched, because the leader first logs that it has repaired their dependents.
  */
 public final class ReplicaIndex implements FactStore.Listener {
-  private static final long SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int SEARCH_DELAY_TICK_COUNT = 10;
   private static final int STEP_SIZE = 256;
   private static final int PAGE_SIZE = 64;
   private static final int COMPACTED_BLOCKS_PER_STEP = 8;
 
-  /** Beyond this size of the unsearched changes, a pass replaces their searches. */
+  /** Beyond this size of the unsearched changes, their searches start at once. */
+  private static final long MAX_DELAYED_BYTES = 4 << 20;
+
+  /** Beyond this size, a pass replaces them. */
   private static final long MAX_UNSEARCHED_BYTES = 16 << 20;
 
   private static final long MIN_RELEASED_BYTES = 16 << 10;
@@ -48,14 +56,18 @@ public final class ReplicaIndex implements FactStore.Listener {
   private final ClosureIndex closures = new ClosureIndex();
   private final DependentSearch search;
   private final ClosureBuilder builder = new ClosureBuilder();
+  private final RecordBuffer buffer = new RecordBuffer();
   private final LongArrayList page = new LongArrayList();
   private volatile LongTable staleHashes = new LongTable(0);
 
-  // The running search is for the key before nextKeyIndex. Searches continue through dueChange.
+  // The running search is for the key before nextKeyIndex. Searches continue through dueRevision.
   private ChangeQueue.Node change;
   private int nextKeyIndex;
-  private ChangeQueue.Node dueChange;
-  private ChangeQueue.Node nextDueChange;
+  private long dueRevision;
+  private long repairedRevision;
+
+  // The last revision at each of the recent ticks.
+  private final LongArrayFIFOQueue tickRevisions = new LongArrayFIFOQueue();
 
   // The tags below these cursors have been indexed, or checked by the last pass.
   private long indexedSegmentCursor;
@@ -76,8 +88,6 @@ public final class ReplicaIndex implements FactStore.Listener {
     search = createSearch(null);
     // A position in the node's queue would retain all its changes until the start.
     change = new ChangeQueue().getLast();
-    dueChange = change;
-    nextDueChange = change;
     store.setListener(this);
   }
 
@@ -160,8 +170,9 @@ public final class ReplicaIndex implements FactStore.Listener {
     }
     change = changes.getLast();
     nextKeyIndex = change.hashes.length;
-    dueChange = change;
-    nextDueChange = change;
+    dueRevision = change.revision;
+    repairedRevision = 0;
+    tickRevisions.clear();
     search.clear();
     checkedCursor = 0;
     step.queueRun();
@@ -177,7 +188,7 @@ public final class ReplicaIndex implements FactStore.Listener {
     } else if (!next.isCommitted() || next.hasStaleMark()) {
       setStale(hash, true);
     } else {
-      long knownRevision = lateListener == null ? dueChange.revision : evidence.getRevision();
+      long knownRevision = lateListener == null ? dueRevision : evidence.getRevision();
       boolean isStale = next.getValidatedRevision() < knownRevision && !store.isCurrent(next);
       setStale(hash, isStale);
       if (isStale && lateListener != null) {
@@ -188,10 +199,32 @@ public final class ReplicaIndex implements FactStore.Listener {
 
   @Override
   public void onRecommit(long hash, long validatedRevision) {
-    setStale(
-        hash,
-        validatedRevision < dueChange.revision
-            && !store.isCurrent(requireNonNull(store.getCopy(hash))));
+    setStale(hash, validatedRevision < dueRevision && !store.isCurrent(readRecord(hash)));
+  }
+
+  @Override
+  public void onRepairedRevision(long revision) {
+    repairedRevision = revision;
+    skipRepairedChanges();
+  }
+
+  private void skipRepairedChanges() {
+    if (change.revision > repairedRevision) {
+      return;
+    }
+    for (ChangeQueue.Node next = change.next;
+        next != null && next.revision <= repairedRevision;
+        next = next.next) {
+      change = next;
+    }
+    nextKeyIndex = change.hashes.length;
+    dueRevision = Math.max(dueRevision, change.revision);
+    search.clear();
+  }
+
+  private RecordView readRecord(long hash) {
+    checkState(store.readCopy(hash, buffer), "the fact with hash %s has no record", hash);
+    return buffer;
   }
 
   @Override
@@ -205,7 +238,7 @@ public final class ReplicaIndex implements FactStore.Listener {
   }
 
   /** Returns the closure of the last commit, merged with what later runs have read. */
-  private Closure collectKeys(@Nullable FactRecord record) {
+  private Closure collectKeys(@Nullable RecordView record) {
     if (record == null || (!record.isCommitted() && !record.hasStaleMark())) {
       return Closure.EMPTY;
     }
@@ -228,14 +261,20 @@ public final class ReplicaIndex implements FactStore.Listener {
     if (isStopped) {
       return;
     }
-    if (changes.getLast().totalBytes - change.totalBytes > MAX_UNSEARCHED_BYTES) {
-      checkAllFacts();
+    skipRepairedChanges();
+    ChangeQueue.Node last = changes.getLast();
+    tickRevisions.enqueue(last.revision);
+    if (tickRevisions.size() > SEARCH_DELAY_TICK_COUNT) {
+      dueRevision = Math.max(dueRevision, tickRevisions.dequeueLong());
     }
-    dueChange = nextDueChange;
-    nextDueChange = changes.getLast();
+    if (last.totalBytes - change.totalBytes > MAX_UNSEARCHED_BYTES) {
+      checkAllFacts();
+    } else if (last.totalBytes - change.totalBytes > MAX_DELAYED_BYTES) {
+      dueRevision = Math.max(dueRevision, last.revision);
+    }
     releaseSparseTable();
     runStep();
-    loop.schedule(SEARCH_INTERVAL_NANOS, this::tick);
+    loop.schedule(TICK_NANOS, this::tick);
   }
 
   private void releaseSparseTable() {
@@ -285,10 +324,12 @@ public final class ReplicaIndex implements FactStore.Listener {
             || KeyHash.getKind(hash) == KeyHash.FUNCTION) {
           search.addKey(hash);
         }
-      } else if (change == dueChange) {
-        return false;
       } else {
-        change = requireNonNull(change.next);
+        ChangeQueue.Node next = change.next;
+        if (next == null || next.revision > dueRevision) {
+          return false;
+        }
+        change = next;
         nextKeyIndex = 0;
         search.forgetVisits();
       }
@@ -303,7 +344,7 @@ public final class ReplicaIndex implements FactStore.Listener {
     }
     store.getTable().prefetchAll(page);
     for (int index = 0; index < page.size(); index++) {
-      FactRecord record = requireNonNull(store.getCopy(page.getLong(index)));
+      RecordView record = readRecord(page.getLong(index));
       if (record.getValidatedRevision() < change.revision
           && !store.isCurrent(record, change.hashes[nextKeyIndex - 1])) {
         setStale(record.getHash(), true);
@@ -324,7 +365,7 @@ public final class ReplicaIndex implements FactStore.Listener {
     checkedCursor = readPage(store.getTable(), checkedCursor, PAGE_SIZE);
     indexedFactCursor = Math.max(firstUnindexedTag, checkedCursor);
     for (long hash : page) {
-      FactRecord record = requireNonNull(store.getCopy(hash));
+      RecordView record = readRecord(hash);
       if (hash >>> 32 >= firstUnindexedTag) {
         closures.updateFact(hash, Closure.EMPTY, collectKeys(record));
       }

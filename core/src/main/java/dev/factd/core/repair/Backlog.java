@@ -29,6 +29,7 @@ final class Backlog {
   private static final int MAX_EMPTY_TABLE_BYTES = 16 << 10;
 
   private final CauseTable causes;
+  private final RepairWatermark watermark;
   private final TaskQueue queue;
   private final InputWatches watches;
   private final LongSupplier windowSize;
@@ -47,8 +48,14 @@ final class Backlog {
                   : Integer.compare(first.head, second.head));
   private int parkedCount;
 
-  Backlog(CauseTable causes, TaskQueue queue, InputWatches watches, LongSupplier windowSize) {
+  Backlog(
+      CauseTable causes,
+      RepairWatermark watermark,
+      TaskQueue queue,
+      InputWatches watches,
+      LongSupplier windowSize) {
     this.causes = causes;
+    this.watermark = watermark;
     this.queue = queue;
     this.watches = watches;
     this.windowSize = windowSize;
@@ -79,6 +86,11 @@ final class Backlog {
     return (int) rowsByHash.get(factHash);
   }
 
+  /** See {@link LongTable#prefetch}. */
+  void prefetchRow(long factHash) {
+    rowsByHash.prefetch(factHash);
+  }
+
   /** See {@link LongTable#collectPage}. */
   long collectPage(long cursor, int count, LongList factHashes) {
     return rowsByHash.collectPage(cursor, count, factHashes);
@@ -102,10 +114,17 @@ final class Backlog {
     appendRow(row, key);
     key.function().addStaleCount(1);
     setFlags(row, flags);
+    countUnmarkedRow(row, 1);
     return row;
   }
 
+  private void countUnmarkedRow(int row, int delta) {
+    watermark.countUnmarkedFact(
+        rows.getStaleNanos(row), rows.hasFlag(row, StatusRows.MARKED) ? 0 : delta);
+  }
+
   void removeRow(int row) {
+    countUnmarkedRow(row, -1);
     setFlags(row, 0);
     removeEdges(row);
     RowList list = listsByHead.get(rows.getListHead(row));

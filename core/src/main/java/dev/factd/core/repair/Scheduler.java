@@ -26,6 +26,7 @@ final class Scheduler {
   private final LeaderTerm term;
   private final RepairHost host;
   private final TaskQueue queue;
+  private final TaskLoader loader;
   private final WorkerPool workers;
   private final LeaseTable leases;
   private final TaskStarter starter;
@@ -41,12 +42,14 @@ final class Scheduler {
       LeaderTerm term,
       RepairHost host,
       TaskQueue queue,
+      TaskLoader loader,
       WorkerPool workers,
       LeaseTable leases,
       TaskStarter starter) {
     this.term = term;
     this.host = host;
     this.queue = queue;
+    this.loader = loader;
     this.workers = workers;
     this.leases = leases;
     this.starter = starter;
@@ -131,7 +134,7 @@ final class Scheduler {
   }
 
   private @Nullable Task selectTask() {
-    return term.log().isFull() || host.isOutboxFull() ? null : queue.peekTask();
+    return term.log().isFull() || host.isOutboxFull() ? null : loader.selectTask();
   }
 
   private void requestConfirmation() {

@@ -47,8 +47,9 @@ public final class ShardRepairs {
   private final LeaseTable leases;
   private final Definitions definitions;
   private final StaleFinder finder;
+  private final CandidateChecker checker;
+  private final RepairWatermark watermark;
   private final Backlog backlog;
-  private final TaskLoader loader;
   private final TaskWindow window;
   private final ParkedFacts parkedFacts;
   private final StaleFacts staleFacts;
@@ -79,21 +80,30 @@ public final class ShardRepairs {
     Callbacks callbacks = new Callbacks();
     HeapBudgets budgets = host.getMemoryAdmission().getBudgets();
     LongSupplier windowSize = budgets::getTaskShare;
-    queue = new TaskQueue(callbacks::loadTasks, callbacks::onTaskQueued);
+    queue = new TaskQueue(callbacks::onTaskQueued);
     index = new DependencyIndex(term);
     causes = new CauseTable(term, windowSize);
+    watermark = new RepairWatermark(term.log());
     workers = new WorkerPool(term, host::getShardCount, callbacks::onWorkersChange);
     RunAdmission runAdmission = new RunAdmission(host.getMemoryAdmission());
     tracker = new ReadTracker(term, index, runAdmission);
     OutcomeLog outcomes = new OutcomeLog(term, runAdmission);
     tasks =
-        new TaskTable(term, causes, queue, tracker, outcomes, host.getMemoryAdmission(), callbacks);
+        new TaskTable(
+            term,
+            causes,
+            watermark,
+            queue,
+            tracker,
+            outcomes,
+            host.getMemoryAdmission(),
+            callbacks);
     leases = new LeaseTable(term, tasks, workers, crashBackoff, runAdmission, budgets);
-    finder = new StaleFinder(term, index, callbacks);
+    finder = new StaleFinder(term, index);
     InputResolver resolver = new InputResolver(term, host, index, host.getMemoryAdmission());
     subscriber = new InputSubscriber(term, host, resolver, budgets);
-    backlog = new Backlog(causes, queue, subscriber.getWatches(), windowSize);
-    loader = new TaskLoader(term, backlog, tasks, queue, windowSize);
+    backlog = new Backlog(causes, watermark, queue, subscriber.getWatches(), windowSize);
+    TaskLoader loader = new TaskLoader(term, backlog, tasks, queue, resolver, windowSize);
     window = new TaskWindow(term, tasks, causes, backlog, outcomes, subscriber, windowSize);
     waits =
         new InputWaits(
@@ -106,6 +116,9 @@ public final class ShardRepairs {
     StallDetector stalls = new StallDetector(host, leases);
     starvedTasks =
         new StarvedTasks(term, tasks, leases, resolver, host::getShardCount, stalls::isStalled);
+    checker =
+        new CandidateChecker(
+            term, finder, definitions, staleFacts, tasks, causes, waits, leases, starvedTasks);
     cycles = new CycleDetector(term, host, tasks, waits, parkedFacts, callbacks::hasReaders);
     publisher =
         new InputPublisher(
@@ -130,16 +143,13 @@ public final class ShardRepairs {
             workers,
             leases,
             commits);
-    scheduler = new Scheduler(term, host, queue, workers, leases, starter);
+    scheduler = new Scheduler(term, host, queue, loader, workers, leases, starter);
     sweeper = new Sweeper(term, host, finder, definitions, tasks, staleFacts, leases);
     segmentCollector = new SegmentCollector(term, index, tracker);
   }
 
   /** Passes the events of each part on to the parts that are built on it. */
-  private final class Callbacks implements TaskTable.Listener, StaleFinder.Listener {
-    void loadTasks(RowList.QueueEntry entry) {
-      loader.loadTasks(entry);
-    }
+  private final class Callbacks implements TaskTable.Listener {
 
     boolean hasReaders(long factHash) {
       return publisher.hasReaders(factHash);
@@ -187,48 +197,6 @@ public final class ShardRepairs {
     public void onMissesCleared(Task task) {
       starvedTasks.clearMisses(task);
     }
-
-    @Override
-    public void onDefinitionChange(long factHash) {
-      definitions.applyDefinitionChange(factHash);
-    }
-
-    /** The index has no fact that has never run, so no search finds those that lack a worker. */
-    @Override
-    public void onFunctionChange() {
-      for (FunctionState function : workers.getFunctions().listReplacedVersions()) {
-        tasks.onWorkerAvailable(function);
-        backlog.onWorkerAvailable(function);
-      }
-    }
-
-    @Override
-    public boolean recheckTask(long factHash, long changedHash) {
-      Task task = tasks.get(factHash);
-      task = task != null ? task : staleFacts.loadOverdueFact(factHash);
-      if (task != null) {
-        starvedTasks.recordChange(
-            task, !CauseTable.isKey(changedHash) || causes.getCause(changedHash).isChurning);
-        tasks.dropStaleAttempt(task);
-        causes.recordChange(changedHash, task.cause);
-        waits.recordChange(task);
-        // Writes to the task's own cause are held instead.
-        if (task.state == Task.State.LEASED && changedHash != task.cause.keyHash) {
-          leases.preemptIfSuperseded(task);
-        }
-      }
-      return task != null || staleFacts.recordChange(factHash, changedHash);
-    }
-
-    @Override
-    public void checkFact(FactRecord record, long suspectHash) {
-      // A scan stands for changes that the finder has not searched for.
-      Task task = tasks.get(record.getHash());
-      if (task != null) {
-        waits.recordChange(task);
-      }
-      staleFacts.checkDependent(record, suspectHash);
-    }
   }
 
   public Definitions getDefinitions() {
@@ -249,7 +217,7 @@ public final class ShardRepairs {
   }
 
   public void tick(long now) {
-    finder.tick();
+    checker.queueStep();
     index.compact();
     backlog.queueDueLists(now);
     long guardChangeCount = term.evidence().getGuardChangeCount();
@@ -273,6 +241,10 @@ public final class ShardRepairs {
     window.releaseTasks(now);
     segmentCollector.dropSegments();
     sweeper.tick(now);
+    // No leader counts the facts that a split has frozen.
+    if (!finder.isScanning() && !term.store().getSplitState().isHandingOff()) {
+      watermark.advance(finder.getProcessedRevision(), now);
+    }
     queue.startInterval(leases.getCount());
     scheduler.requestStep();
     causes.dropExpiredCauses(now);
@@ -300,12 +272,19 @@ public final class ShardRepairs {
   }
 
   public void onRevision(long revision, long[] changedHashes) {
-    finder.onRevision(revision, changedHashes);
+    if (finder.addRevision(revision, changedHashes)) {
+      checker.runStep();
+    }
     publisher.onRevision();
   }
 
-  public void onEvidenceReset() {
+  public void startScan() {
     finder.startScan();
+    checker.queueStep();
+  }
+
+  public void onEvidenceReset() {
+    startScan();
     publisher.onRevision();
   }
 
@@ -370,7 +349,11 @@ public final class ShardRepairs {
   /** Call only after a barrier and a leadership check that started after {@code arrivalNanos}. */
   public void receiveResults(WorkerSession session, ResultBatch batch, long arrivalNanos) {
     workers.refreshWorker(session, arrivalNanos);
+    long nextVersion = term.log().getNextVersion();
     results.receiveResults(session, batch, arrivalNanos);
+    if (term.log().getNextVersion() > nextVersion) {
+      watermark.logRevision();
+    }
     scheduler.recordConfirmation(arrivalNanos);
   }
 

@@ -3,6 +3,7 @@ package dev.factd.core.repair;
 import static dev.factd.core.table.RowTable.NO_ROW;
 
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.RecordView;
 import dev.factd.core.fact.RunOutcomes;
 import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.log.LeaderTerm;
@@ -65,6 +66,18 @@ final class StaleFacts {
     return tasks.get(factHash) != null || backlog.findRow(factHash) != NO_ROW;
   }
 
+  void prefetchRow(long factHash) {
+    backlog.prefetchRow(factHash);
+  }
+
+  /** The index has no fact that has never run, so no search finds those that lack a worker. */
+  void queueFactsOfReplacedVersions() {
+    for (FunctionState function : functions.listReplacedVersions()) {
+      tasks.onWorkerAvailable(function);
+      backlog.onWorkerAvailable(function);
+    }
+  }
+
   boolean isFailed(long factHash) {
     Task task = tasks.get(factHash);
     int row = backlog.findRow(factHash);
@@ -99,7 +112,7 @@ final class StaleFacts {
    * Adds the fact if its latest {@code record} is stale, and ends an attempt whose inputs have
    * changed. {@code suspectHash} is the key that has probably changed.
    */
-  void checkFact(FactRecord record, long suspectHash) {
+  void checkFact(RecordView record, long suspectHash) {
     Task task = tasks.get(record.getHash());
     if (task != null) {
       tasks.dropStaleAttempt(task);
@@ -119,7 +132,7 @@ final class StaleFacts {
   }
 
   /** Like {@link #checkFact}, after a change of a key that the fact may depend on. */
-  void checkDependent(FactRecord record, long suspectHash) {
+  void checkDependent(RecordView record, long suspectHash) {
     if (!CauseTable.isKey(suspectHash)) {
       updateFunction(record.getHash());
     }
@@ -152,7 +165,7 @@ final class StaleFacts {
     }
   }
 
-  private void queueRow(int row, FactRecord record, long suspectHash, int clearedFlags) {
+  private void queueRow(int row, RecordView record, long suspectHash, int clearedFlags) {
     backlog.setFlags(row, rows.getFlags(row) & ~clearedFlags);
     backlog.queueRow(row, createRank(record, findCause(record, suspectHash), false));
     tasks.publishStatus(record.getHash());
@@ -183,11 +196,12 @@ final class StaleFacts {
     return loadFact(row);
   }
 
-  private void addFact(FactRecord record, long suspectHash) {
+  private void addFact(RecordView record, long suspectHash) {
     Cause cause = findCause(record, suspectHash);
     FunctionState function = functions.selectFunction(record.getFunction(), record.getHash());
     long now = term.loop().getNanoTime();
     int flags = record.hasStaleMark() ? computeOutcomeFlags(RunOutcomes.getOutcome(record)) : 0;
+    flags |= Task.isMarked(record) ? StatusRows.MARKED : 0;
     if (!record.hasValue() && suspectHash != StaleFinder.DEFINITION_KEY) {
       flags |= StatusRows.UNLOGGED_RUNS;
     }
@@ -211,7 +225,7 @@ final class StaleFacts {
     return StatusRows.HAS_ATTEMPT | (isFailed ? StatusRows.FAILED : 0);
   }
 
-  private Cause findCause(FactRecord record, long suspectHash) {
+  private Cause findCause(RecordView record, long suspectHash) {
     // The reverse index also yields facts that another key made stale.
     boolean isSharedCause =
         suspectHash != StaleFinder.UNKNOWN_KEY && !CauseTable.isKey(suspectHash);
@@ -219,7 +233,7 @@ final class StaleFacts {
         isSharedCause ? suspectHash : record.findCause(suspectHash, term.evidence()));
   }
 
-  private Rank createRank(FactRecord record, Cause cause, boolean isRetry) {
+  private Rank createRank(RecordView record, Cause cause, boolean isRetry) {
     return new Rank(
         cause,
         Math.min(record.getDepth(), RepairPolicy.MAX_DEPTH),

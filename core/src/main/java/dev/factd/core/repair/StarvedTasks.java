@@ -12,6 +12,7 @@ import dev.factd.protocol.LeaderStatus;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ final class StarvedTasks {
   private static final int MAX_CHANGE_BURST = 5;
 
   private static final int MAX_PROTECTED_COUNT = 256;
+  private static final int MAX_COMPARED_COUNT = 64;
   // A task that gets priority must be able to finish in one window, so few get it at a time.
   private static final int LEASES_PER_NEW_PROTECTION = 4;
   // Likewise for overdue tasks. If they queued behind each other, they would ask for the long hold.
@@ -249,8 +251,17 @@ final class StarvedTasks {
       if (!hasTurn && !isOverdue) {
         return;
       }
+      if (!isOverdue) {
+        // The protection of a deep fact covers its inputs too.
+        task =
+            unprotectedTasks.stream()
+                .limit(MAX_COMPARED_COUNT)
+                .max(Comparator.comparingInt(Task::getDepth))
+                .orElseThrow();
+      }
       Protection protection = new Protection(now);
-      protections.put(unprotectedTasks.removeFirst(), protection);
+      unprotectedTasks.remove(task);
+      protections.put(task, protection);
       protection.isOverdue = !hasTurn;
       protection.holdsWrites = !hasTurn;
       protection.hasMissed = !hasTurn;

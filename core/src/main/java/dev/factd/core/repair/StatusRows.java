@@ -25,6 +25,9 @@ final class StatusRows {
   static final int WAIT_CERTAIN = 1 << 7;
   static final int WAIT_FLAGS = INPUT_BLOCKED | INPUT_UNDEFINED | INPUT_IS_HINT | WAIT_CERTAIN;
 
+  /** See {@link Task#isMarked}. */
+  static final int MARKED = 1 << 8;
+
   private static final int HASH = RowTable.FIRST_OFFSET;
   private static final int STALE_NANOS = 16;
   private static final int PARKED_NANOS = 24;

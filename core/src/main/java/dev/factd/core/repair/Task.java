@@ -3,18 +3,16 @@ package dev.factd.core.repair;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
+import dev.factd.core.fact.RecordView;
 import dev.factd.core.repair.input.InputWait;
 import dev.factd.core.repair.policy.Repair;
 import dev.factd.core.repair.worker.FunctionState;
 import dev.factd.core.wire.InputStatus;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The repair of one stale fact. It exists only while the fact is in the {@link TaskWindow}. */
 final class Task implements Repair {
-  /** A slower function gets a flow of its own, so that the rest of a change can overtake it. */
-  private static final long SLOW_FUNCTION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   enum State {
     QUEUED,
@@ -43,6 +41,10 @@ final class Task implements Repair {
   final long hash;
   final Cause cause;
   final long createdNanos;
+
+  /** The record had no commit, or a stale mark, so every replica knows that the fact is stale. */
+  final boolean isMarked;
+
   long staleRevision;
   private final int depth;
   private final byte inputHashBucket;
@@ -67,6 +69,9 @@ final class Task implements Repair {
   boolean isActive;
 
   @Nullable Attempt attempt;
+
+  /** Whether the task is among the idle or the waiting ones. */
+  boolean isReleasable;
 
   /** When the task last became idle, or its wait last changed. */
   long idleNanos;
@@ -131,24 +136,24 @@ final class Task implements Repair {
   /** What this task's earlier leases have shown; null until one is superseded or taken over. */
   @Nullable LeaseHistory history;
 
-  Task(FactRecord record, FunctionState function, Cause cause, long createdNanos) {
+  Task(RecordView record, FunctionState function, Cause cause, long createdNanos) {
     this.hash = record.getHash();
     this.function = function;
     this.cause = cause;
     this.createdNanos = createdNanos;
+    this.isMarked = isMarked(record);
     this.staleRevision = cause.version;
     this.depth = record.getDepth();
     this.inputHashBucket = computeInputHashBucket(record, cause.isChurning);
   }
 
-  static byte computeInputHashBucket(FactRecord record, boolean isChurning) {
-    long inputHash = isChurning ? record.getFirstInputFactHash() : 0;
-    return (byte) ((inputHash == 0 ? record.getHash() : inputHash) >>> 59 << 3);
+  static boolean isMarked(RecordView record) {
+    return record.hasStaleMark() || !record.isCommitted();
   }
 
-  static long computeFlowId(Cause cause, FunctionState function, boolean needsOwnFlow) {
-    boolean isSlow = function.getMeanComputeNanos() >= SLOW_FUNCTION_NANOS;
-    return isSlow || needsOwnFlow ? 31 * cause.keyHash + function.getHash() : cause.keyHash;
+  static byte computeInputHashBucket(RecordView record, boolean isChurning) {
+    long inputHash = isChurning ? record.getFirstInputFactHash() : 0;
+    return (byte) ((inputHash == 0 ? record.getHash() : inputHash) >>> 59 << 3);
   }
 
   void requireOwnFlow() {
@@ -238,7 +243,7 @@ final class Task implements Repair {
 
   @Override
   public long getFlowId() {
-    return computeFlowId(cause, function, needsOwnFlow);
+    return cause.computeFlowId(function, needsOwnFlow);
   }
 
   @Override

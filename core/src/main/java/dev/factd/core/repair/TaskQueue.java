@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +32,10 @@ final class TaskQueue {
   private final Long2ObjectMap<Group> groupsById = new Long2ObjectLinkedOpenHashMap<>();
   private final FairQueue<Group> groups = new FairQueue<>();
   private final List<Group> skippedGroups = new ArrayList<>();
-  private final Consumer<RowList.QueueEntry> loader;
   private final Runnable onListQueued;
   private long duplicateCount;
 
-  /** {@code loader} adds the first tasks of a list that has been selected. */
-  TaskQueue(Consumer<RowList.QueueEntry> loader, Runnable onListQueued) {
-    this.loader = loader;
+  TaskQueue(Runnable onListQueued) {
     this.onListQueued = onListQueued;
   }
 
@@ -87,13 +83,12 @@ final class TaskQueue {
     }
   }
 
-  /** Selects the task that should start next. See {@link RepairPolicy}. */
-  @Nullable Task peekTask() {
+  /** Selects the task or the list that should start next. See {@link RepairPolicy}. */
+  @Nullable Repair peekRepair() {
     for (Group group; (group = groups.peekFirst()) != null; ) {
       Repair repair = group.policy.peekRepair();
-      if (repair instanceof RowList.QueueEntry entry) {
-        group.policy.recordStart(0);
-        loader.accept(entry);
+      if (repair instanceof RowList.QueueEntry) {
+        return repair;
       } else if (!(repair instanceof Task task)) {
         groups.removeFirst();
       } else if (task.function.getWorkerGroupId() == group.id) {
@@ -109,7 +104,7 @@ final class TaskQueue {
     return null;
   }
 
-  /** Returns the policy that selected the last result of {@link #peekTask}. */
+  /** Returns the policy that selected the last result of {@link #peekRepair}. */
   RepairPolicy<Repair> getPolicy() {
     return Objects.requireNonNull(groups.peekFirst()).policy;
   }

@@ -59,6 +59,7 @@ final class TaskTable {
 
   private final LeaderTerm term;
   private final CauseTable causes;
+  private final RepairWatermark watermark;
   private final TaskQueue queue;
   private final ReadTracker tracker;
   private final OutcomeLog outcomes;
@@ -83,6 +84,7 @@ final class TaskTable {
   TaskTable(
       LeaderTerm term,
       CauseTable causes,
+      RepairWatermark watermark,
       TaskQueue queue,
       ReadTracker tracker,
       OutcomeLog outcomes,
@@ -90,6 +92,7 @@ final class TaskTable {
       Listener listener) {
     this.term = term;
     this.causes = causes;
+    this.watermark = watermark;
     this.queue = queue;
     this.tracker = tracker;
     this.outcomes = outcomes;
@@ -114,6 +117,7 @@ final class TaskTable {
   /** The caller must queue the task, or give it another state. */
   void addTask(Task task) {
     tasks.put(task.hash, task);
+    watermark.countUnmarkedFact(task.createdNanos, task.isMarked ? 0 : 1);
     task.function.addStaleCount(1);
     causes.addTaskCount(task.cause, 1);
     causes.addActiveCount(task.cause, 1);
@@ -151,6 +155,7 @@ final class TaskTable {
     task.function.addStaleCount(-1);
     causes.addTaskCount(task.cause, -1);
     tasks.remove(task.hash);
+    watermark.countUnmarkedFact(task.createdNanos, task.isMarked ? 0 : -1);
     tracker.clearReads(task);
     hintCache.removeHints(task);
   }
@@ -226,11 +231,14 @@ final class TaskTable {
         listener.onStatusChange(task.hash);
       }
     }
-    idleTasks.remove(task);
-    waitingTasks.remove(task);
+    if (task.isReleasable) {
+      idleTasks.remove(task);
+      waitingTasks.remove(task);
+    }
     boolean isIdle =
         task.state != Task.State.DONE && (!isActive || (task.isQueued() && task.isRetry()));
-    if (isIdle || task.state == Task.State.WAITING) {
+    task.isReleasable = isIdle || task.state == Task.State.WAITING;
+    if (task.isReleasable) {
       task.idleNanos = term.loop().getNanoTime();
       (isIdle ? idleTasks : waitingTasks).add(task);
     }

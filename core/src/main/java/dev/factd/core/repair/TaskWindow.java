@@ -209,10 +209,12 @@ final class TaskWindow {
             0,
             (byte) 0);
     long roundedNanos = Math.ceilDiv(dueNanos, BACKOFF_RESOLUTION_NANOS) * BACKOFF_RESOLUTION_NANOS;
+    // A logged attempt has given the record a stale mark.
+    boolean isMarked = task.isMarked || (flags & StatusRows.HAS_ATTEMPT) != 0;
     return backlog.addRow(
         task.hash,
         task.createdNanos,
-        flags,
+        flags | (isMarked ? StatusRows.MARKED : 0),
         new RowList.Key(state, task.function, rank, roundedNanos));
   }
 }

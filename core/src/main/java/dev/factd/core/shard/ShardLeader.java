@@ -160,7 +160,7 @@ public final class ShardLeader implements LeaderLog.Listener {
   void start() {
     replica.host.getWorkerSessions().forEach(repairs::addWorker);
     delivery.start();
-    repairs.getFinder().startScan();
+    repairs.startScan();
     loop.schedule(TICK_NANOS, this::tick);
     awaitFirstBarrier();
   }

@@ -27,6 +27,7 @@ final class PostingBlock {
   private final int packedWordCount;
   private int wordCount;
   private long nextAddress;
+  private int scannedWordCount;
 
   /** Packs the sorted values in {@code [first, end)}, and overwrites them. */
   PostingBlock(ChunkPool pool, long[] values, int first, int end) {
@@ -67,6 +68,11 @@ final class PostingBlock {
     return wordCount - packedWordCount;
   }
 
+  /** Whether searches have spent more time on the buffer than its merge would take. */
+  boolean isBufferCostly() {
+    return scannedWordCount > packedCount + CHUNK_WORD_COUNT;
+  }
+
   void appendWord(long word) {
     if (wordCount++ % CHUNK_WORD_COUNT == 0) {
       nextAddress = pool.allocateChunk();
@@ -79,6 +85,7 @@ final class PostingBlock {
 
   /** Adds the values in {@code [first, last]}, also those whose removal is only buffered. */
   void collectRange(long first, long last, LongList output) {
+    scannedWordCount += getBufferedCount();
     for (int index = packedWordCount; index < wordCount; index++) {
       long word = readWord(index);
       if (word >= first && word <= last) {

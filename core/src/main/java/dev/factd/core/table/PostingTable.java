@@ -56,6 +56,10 @@ public final class PostingTable {
    */
   public long collectPage(long cursor, long last, LongList output) {
     int index = findBlock(cursor);
+    if (blocks.get(index).isBufferCostly()) {
+      rewriteBlock(index);
+      index = findBlock(cursor);
+    }
     blocks.get(index).collectRange(cursor, last, output);
     long next = getUpperBound(index);
     return next <= last ? next : END;

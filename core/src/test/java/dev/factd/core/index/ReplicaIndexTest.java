@@ -29,6 +29,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class ReplicaIndexTest {
   private static final int FACT_COUNT = 300;
@@ -54,6 +55,19 @@ class ReplicaIndexTest {
       Follower.runNext(follower.tasks);
     }
     assertThat(follower.listStaleFacts()).hasSameElementsAs(follower.listIndexedStaleFacts());
+  }
+
+  @Test
+  void repairedChangeIsNotSearched() {
+    Follower follower = new Follower(1);
+    follower.completePass();
+    follower.changes.addRevision(1, new long[] {4});
+    follower.changes.addRevision(2, new long[] {8});
+
+    follower.index.onRepairedRevision(1);
+
+    assertThat(follower.index.collectUnsearchedKeys(follower.keys)).isEqualTo(2);
+    assertThat(follower.keys.toLongArray()).containsExactly(8);
   }
 
   /** A replica that gets its log entries and its revisions with independent delays. */
@@ -117,7 +131,9 @@ class ReplicaIndexTest {
         index.checkAllFacts();
       } else if (draw < 890) {
         index.start();
-      } else if (draw < 950) {
+      } else if (draw < 895) {
+        logEntry(entry -> entry.recordRepairedRevision(findRepairedRevision()));
+      } else if (draw < 975) {
         runNext(timers);
       } else {
         runNext(tasks);
@@ -157,6 +173,14 @@ class ReplicaIndexTest {
         hashes.addAll(batch);
       }
       return hashes;
+    }
+
+    /** Later commits in the log were validated earlier, so this replica must check them. */
+    private long findRepairedRevision() {
+      return listStaleFacts().stream()
+          .mapToLong(hash -> requireNonNull(store.getCopy(hash)).getValidatedRevision())
+          .min()
+          .orElse(evidence.getRevision());
     }
 
     private void writeKey(long hash) {

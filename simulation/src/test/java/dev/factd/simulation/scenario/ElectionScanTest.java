@@ -18,14 +18,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each task of the leader takes 10 ms, so a pass over its 10,000 other facts would take 1.5 s. */
 class ElectionScanTest {
-  /** The followers search a change after one to two seconds. */
+  /** The followers search a change after ten seconds. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 3_000})
+  @ValueSource(ints = {0, 12_000})
   void newLeaderFindsAStaleFactWithoutReadingTheOthers(int staleMillis) {
     try (TestCluster context = startCluster()) {
       context.functionVersions.put("risk", 2);
       context.runFor(1_000);
       long revision = context.putEvidence("rate", 1).getRevision();
+      // The entries of these commits carry the repaired revision, which must stay below the put.
+      for (int index = 0; index < 3; index++) {
+        context.redefineFact("fee/" + index);
+        context.runFor(100);
+      }
       context.runFor(staleMillis);
       context.cluster.getNode(0).getShardLoop(0).setTaskDuration(10 * MILLISECOND);
 

@@ -1,14 +1,11 @@
 package dev.factd.core.repair.index;
 
-import dev.factd.core.api.CoalescedTask;
-import dev.factd.core.fact.FactRecord;
 import dev.factd.core.index.DependentSearch;
 import dev.factd.core.index.ReplicaIndex;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.LongTable;
-import dev.factd.core.table.Pages;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -18,8 +15,8 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns evidence changes into stale facts, in bounded steps. It starts from those that the {@link
- * ReplicaIndex} has listed. Lookups never depend on it: they check closures themselves.
+ * The first stage of a repair: turns changes into batches of candidates. It starts from those that
+ * the {@link ReplicaIndex} has listed. Lookups never depend on it: they check closures themselves.
  */
 public final class StaleFinder {
   // Pseudo-keys that stand for a cause of staleness. Their kind is that of a segment.
@@ -28,25 +25,8 @@ public final class StaleFinder {
   public static final long BULK_KEY = 11;
 
   private static final int PAGE_SIZE = 256;
-  // Far above the leases of one step, so that few dependents start before their inputs are found.
-  private static final int STEP_SIZE = 1024;
   // The keys of a larger revision are one cause, and their writes are held only for starved facts.
   private static final int MAX_CAUSES_PER_REVISION = 1024;
-
-  /** Receives what may have become stale. */
-  public interface Listener {
-    /** The root log may have redefined or deleted the fact. */
-    void onDefinitionChange(long factHash);
-
-    /** A function's version may have changed in all buckets. */
-    void onFunctionChange();
-
-    /** Applies a change of a key to the fact's task. Returns false if the fact has none. */
-    boolean recheckTask(long factHash, long changedHash);
-
-    /** Gives the fact a task if it is stale. */
-    void checkFact(FactRecord record, long suspectHash);
-  }
 
   /** A revision whose dependents are being checked. */
   private final class Job {
@@ -55,9 +35,7 @@ public final class StaleFinder {
     final DependentSearch search = index.createSearch();
     int nextChange;
     long cause = UNKNOWN_KEY;
-
-    /** The search of a bucket also finds many facts that do not depend on it. */
-    boolean isOfFunction;
+    CandidateBatch.Kind kind = CandidateBatch.Kind.DEPENDENTS;
 
     /** The facts that the search has visited were checked at this revision or a later one. */
     long visitedRevision;
@@ -81,10 +59,7 @@ public final class StaleFinder {
 
   private final LeaderTerm term;
   private final DependencyIndex index;
-  private final Listener listener;
-  private final CoalescedTask step;
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
-  private final LongArrayList hashes = new LongArrayList();
   // A key has at most one search that has not started and one that has, which bounds the jobs.
   private final LongSet unstartedKeys = new LongOpenHashSet();
   private final LongSet startedKeys = new LongOpenHashSet();
@@ -93,27 +68,27 @@ public final class StaleFinder {
   // The next tags of the root log's unswept definitions, and of the replica's stale facts.
   private long rootRowCursor;
   private long staleCursor;
+  private final LongArrayList rootRows = new LongArrayList();
+  private boolean hasUnreportedReset;
+  private boolean isScanTurn;
+  private boolean hasScannedPage;
 
   private long receivedRevision;
 
   /** The index has the keys of every commit that was validated before this revision. */
   private long indexedRevision;
 
-  public StaleFinder(LeaderTerm term, DependencyIndex index, Listener listener) {
+  public StaleFinder(LeaderTerm term, DependencyIndex index) {
     this.term = term;
     this.index = index;
-    this.listener = listener;
-    this.step = new CoalescedTask(term.loop(), this::runStep);
   }
 
   /** Whether some facts that were stale at the start of the term have not been passed on. */
   public boolean isScanning() {
-    return rootRowCursor < LongTable.TAG_LIMIT
-        || staleCursor < LongTable.TAG_LIMIT
-        || getProcessedRevision() < 0;
+    return hasRootRows() || staleCursor < LongTable.TAG_LIMIT || getProcessedRevision() < 0;
   }
 
-  /** Unless {@link #isScanning}, the listener has every fact that is stale at this revision. */
+  /** Unless {@link #isScanning}, every fact that is stale at this revision was in a batch. */
   public long getProcessedRevision() {
     long revision = indexedRevision;
     for (Job job : jobs) {
@@ -122,16 +97,16 @@ public final class StaleFinder {
     return revision;
   }
 
-  /** Whether the listener has received each delete and redefinition up to {@code revision}. */
+  /** Whether each delete and redefinition up to {@code revision} was in a batch. */
   public boolean hasPassedRootRows(long revision) {
-    return rootRowCursor == LongTable.TAG_LIMIT
+    return !hasRootRows()
         && receivedRevision >= revision
         && jobs.stream().noneMatch(job -> job.revision <= revision && job.hasUnstartedFactChange());
   }
 
   /** Call at the start of the term, and after {@link ReplicaIndex#checkAllFacts}. */
   public void startScan() {
-    listener.onFunctionChange();
+    hasUnreportedReset = true;
     term.index().setLateListener(this::addLateHash);
     rootRowCursor = 0;
     staleCursor = 0;
@@ -140,18 +115,14 @@ public final class StaleFinder {
     // Each of these searches may stand for earlier changes of its key too.
     addJob(0, keys.toLongArray());
     recordRevision(revision);
-    queueStep();
   }
 
-  public void tick() {
-    queueStep();
-  }
-
-  public void onRevision(long revision, long[] changedHashes) {
+  /** Returns whether the revision needs a search. Its first batch then comes next. */
+  public boolean addRevision(long revision, long[] changedHashes) {
     recordRevision(revision);
-    if (addJob(revision, changedHashes)) {
-      runJobs();
-    }
+    boolean hasJob = addJob(revision, changedHashes);
+    isScanTurn &= !hasJob;
+    return hasJob;
   }
 
   private void recordRevision(long revision) {
@@ -184,81 +155,92 @@ public final class StaleFinder {
     } else {
       lateJob.search.addFact(hash);
     }
-    queueStep();
   }
 
-  private void queueStep() {
-    // A step may log deletes and redefinitions.
-    if (!term.log().isFull()
-        && (!jobs.isEmpty()
-            || rootRowCursor < LongTable.TAG_LIMIT
-            || staleCursor < term.index().getCheckedCursor())) {
-      step.queueRun();
+  public boolean hasWork() {
+    return !jobs.isEmpty() || canScan();
+  }
+
+  private boolean canScan() {
+    return hasRootRows() || staleCursor < term.index().getCheckedCursor();
+  }
+
+  private boolean hasRootRows() {
+    return rootRowCursor < LongTable.TAG_LIMIT || !rootRows.isEmpty();
+  }
+
+  /** Fills {@code batch}, which may get no fact. Returns false if this turn has no work. */
+  public boolean findBatch(CandidateBatch batch) {
+    if (canScan() && !hasScannedPage && (isScanTurn || jobs.isEmpty())) {
+      scanPage(batch);
+    } else if (!jobs.isEmpty()) {
+      advanceJob(jobs.element(), batch);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** The jobs and the scan take turns, so a small change is not queued behind a storm. */
+  public void endTurn() {
+    isScanTurn = !isScanTurn;
+    hasScannedPage = false;
+    if (!jobs.isEmpty()) {
+      jobs.add(jobs.remove());
     }
   }
 
-  private void runStep() {
-    LongArrayList page = new LongArrayList();
-    if (rootRowCursor < LongTable.TAG_LIMIT) {
-      long pageEnd = term.evidence().collectPage(KeyHash.FACT, rootRowCursor, PAGE_SIZE, page);
-      long cursor = Pages.visitPage(page, pageEnd, this::scanRootRow);
+  private void scanPage(CandidateBatch batch) {
+    if (hasUnreportedReset) {
+      hasUnreportedReset = false;
+      batch.reset(CandidateBatch.Kind.FUNCTION_VERSION, UNKNOWN_KEY);
+    } else if (!rootRows.isEmpty()) {
+      // One at a time, so that the receiver can stop when its log is full.
+      batch.reset(CandidateBatch.Kind.DEFINITIONS, UNKNOWN_KEY).add(rootRows.popLong());
+    } else if (rootRowCursor < LongTable.TAG_LIMIT) {
+      long cursor = term.evidence().collectPage(KeyHash.FACT, rootRowCursor, PAGE_SIZE, rootRows);
       rootRowCursor = cursor == 0 ? LongTable.TAG_LIMIT : cursor;
-    } else if (staleCursor < LongTable.TAG_LIMIT) {
+      batch.reset(CandidateBatch.Kind.DEFINITIONS, UNKNOWN_KEY);
+    } else {
+      LongList page = batch.reset(CandidateBatch.Kind.SUSPECTS, UNKNOWN_KEY);
       staleCursor = term.index().collectStaleFacts(staleCursor, PAGE_SIZE, page);
-      checkFacts(page, UNKNOWN_KEY);
+      hasScannedPage = true;
     }
-    runJobs();
   }
 
-  /** Jobs take turns, so a small change is not queued behind a storm. */
-  private void runJobs() {
-    for (int budget = STEP_SIZE; budget > 0 && !jobs.isEmpty(); ) {
-      Job job = jobs.remove();
-      for (; budget > 0 && !job.isFinished(); budget--) {
-        if (!job.search.isFinished()) {
-          job.search.collectBatch(hashes);
-          budget -= hashes.size();
-          if (!job.isOfFunction) {
-            hashes.removeIf(hash -> listener.recheckTask(hash, job.cause));
-          }
-          checkFacts(hashes, job.cause);
-        } else if (startedKeys.add(job.changedHashes.getLong(job.nextChange))) {
-          long keyHash = job.changedHashes.getLong(job.nextChange++);
-          beginChange(job, keyHash);
-          // A redefinition logs the whole record, with its value.
-          if (term.log().isPending(keyHash) && term.log().isFull()) {
-            budget = 0;
-          }
-        } else {
-          budget--;
-          break;
-        }
-        if (job.search.isFinished() && job.nextChange > 0) {
-          startedKeys.remove(job.changedHashes.getLong(job.nextChange - 1));
-        }
-      }
-      if (!job.isFinished()) {
-        jobs.add(job);
-      }
+  private void advanceJob(Job job, CandidateBatch batch) {
+    if (!job.search.isFinished()) {
+      job.search.collectBatch(batch.reset(job.kind, job.cause));
+    } else if (startedKeys.add(job.changedHashes.getLong(job.nextChange))) {
+      beginChange(job, job.changedHashes.getLong(job.nextChange++), batch);
+    } else {
+      // An earlier search of the key is still running.
+      batch.reset(CandidateBatch.Kind.SUSPECTS, UNKNOWN_KEY);
+      jobs.add(jobs.remove());
+      return;
     }
-    queueStep();
+    if (job.search.isFinished() && job.nextChange > 0) {
+      startedKeys.remove(job.changedHashes.getLong(job.nextChange - 1));
+    }
+    if (job.isFinished()) {
+      jobs.remove();
+    }
   }
 
-  private void checkFacts(LongList factHashes, long suspectHash) {
-    term.log().getAllLatest(factHashes).forEach(record -> listener.checkFact(record, suspectHash));
-  }
-
-  private void beginChange(Job job, long keyHash) {
+  private void beginChange(Job job, long keyHash, CandidateBatch batch) {
     unstartedKeys.remove(keyHash);
+    job.kind = CandidateBatch.Kind.DEPENDENTS;
     job.cause = job.changedHashes.size() <= MAX_CAUSES_PER_REVISION ? keyHash : BULK_KEY;
-    job.isOfFunction = KeyHash.getKind(keyHash) == KeyHash.FUNCTION;
-    if (job.isOfFunction) {
+    batch.reset(CandidateBatch.Kind.SUSPECTS, UNKNOWN_KEY);
+    if (KeyHash.getKind(keyHash) == KeyHash.FACT) {
+      batch.reset(CandidateBatch.Kind.DEFINITIONS, keyHash).add(keyHash);
+    } else if (KeyHash.getKind(keyHash) == KeyHash.FUNCTION) {
+      // The search of a bucket also finds many facts that do not depend on it.
+      job.kind = CandidateBatch.Kind.SUSPECTS;
       job.cause = FunctionBuckets.getCauseKey(keyHash);
       if (term.evidence().getEntryBucket(keyHash) == FunctionBuckets.ALL_BUCKETS) {
-        listener.onFunctionChange();
+        batch.reset(CandidateBatch.Kind.FUNCTION_VERSION, keyHash);
       }
-    } else if (KeyHash.getKind(keyHash) == KeyHash.FACT) {
-      listener.onDefinitionChange(keyHash);
     }
     // The keys of a revision often share their dependents, but this key may have changed again.
     if (term.evidence().getVersion(keyHash) > job.visitedRevision) {
@@ -266,12 +248,5 @@ public final class StaleFinder {
       job.search.forgetVisits();
     }
     job.search.addKey(keyHash);
-  }
-
-  /** Returns the bytes that it logged. A redefinition logs the whole record, with its value. */
-  private int scanRootRow(long factHash) {
-    long previousBytes = term.log().getUnappliedBytes();
-    listener.onDefinitionChange(factHash);
-    return (int) (term.log().getUnappliedBytes() - previousBytes);
   }
 }

@@ -1,0 +1,122 @@
+package dev.factd.core.repair;
+
+import dev.factd.core.api.CoalescedTask;
+import dev.factd.core.fact.RecordBuffer;
+import dev.factd.core.fact.RecordView;
+import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.repair.index.CandidateBatch;
+import dev.factd.core.repair.index.StaleFinder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Takes the batches of the {@link StaleFinder} in bounded steps. A fact that has become stale goes
+ * on to {@link StaleFacts}, and a running repair learns of the change.
+ */
+final class CandidateChecker {
+  // Far above the leases of one step, so that few dependents start before their inputs are found.
+  private static final int STEP_SIZE = 1024;
+
+  private final LeaderTerm term;
+  private final StaleFinder finder;
+  private final Definitions definitions;
+  private final StaleFacts staleFacts;
+  private final TaskTable tasks;
+  private final CauseTable causes;
+  private final InputWaits waits;
+  private final LeaseTable leases;
+  private final StarvedTasks starvedTasks;
+  private final CoalescedTask step;
+  private final CandidateBatch batch = new CandidateBatch();
+  private final RecordBuffer buffer = new RecordBuffer();
+
+  CandidateChecker(
+      LeaderTerm term,
+      StaleFinder finder,
+      Definitions definitions,
+      StaleFacts staleFacts,
+      TaskTable tasks,
+      CauseTable causes,
+      InputWaits waits,
+      LeaseTable leases,
+      StarvedTasks starvedTasks) {
+    this.term = term;
+    this.finder = finder;
+    this.definitions = definitions;
+    this.staleFacts = staleFacts;
+    this.tasks = tasks;
+    this.causes = causes;
+    this.waits = waits;
+    this.leases = leases;
+    this.starvedTasks = starvedTasks;
+    this.step = new CoalescedTask(term.loop(), this::runStep);
+  }
+
+  void queueStep() {
+    // A step may log deletes and redefinitions.
+    if (finder.hasWork() && !term.log().isFull()) {
+      step.queueRun();
+    }
+  }
+
+  void runStep() {
+    for (int budget = STEP_SIZE; budget > 0 && finder.findBatch(batch); ) {
+      LongArrayList hashes = batch.getFactHashes();
+      budget -= 1 + hashes.size();
+      switch (batch.getKind()) {
+        case DEFINITIONS -> {
+          long previousBytes = term.log().getUnappliedBytes();
+          hashes.forEach(definitions::applyDefinitionChange);
+          // A redefinition logs the whole record, with its value.
+          if (term.log().getUnappliedBytes() > previousBytes && term.log().isFull()) {
+            budget = 0;
+          }
+        }
+        case DEPENDENTS -> {
+          hashes.forEach(staleFacts::prefetchRow);
+          hashes.removeIf((long hash) -> recordChange(hash, batch.getCauseHash()));
+          checkRecords(hashes);
+        }
+        case SUSPECTS -> checkRecords(hashes);
+        case FUNCTION_VERSION -> staleFacts.queueFactsOfReplacedVersions();
+      }
+    }
+    finder.endTurn();
+    queueStep();
+  }
+
+  /** Applies a change to a fact that is already stale. Returns false if its record must be read. */
+  private boolean recordChange(long factHash, long changedHash) {
+    if (!staleFacts.containsFact(factHash)) {
+      return false;
+    }
+    Task task = tasks.get(factHash);
+    task = task != null ? task : staleFacts.loadOverdueFact(factHash);
+    if (task == null) {
+      return staleFacts.recordChange(factHash, changedHash);
+    }
+    starvedTasks.recordChange(
+        task, !CauseTable.isKey(changedHash) || causes.getCause(changedHash).isChurning);
+    tasks.dropStaleAttempt(task);
+    causes.recordChange(changedHash, task.cause);
+    waits.recordChange(task);
+    // Writes to the task's own cause are held instead.
+    if (task.state == Task.State.LEASED && changedHash != task.cause.keyHash) {
+      leases.preemptIfSuperseded(task);
+    }
+    return true;
+  }
+
+  private void checkRecords(LongArrayList hashes) {
+    term.store().getTable().prefetchAll(hashes);
+    for (int index = 0; index < hashes.size(); index++) {
+      RecordView record = term.log().readLatest(hashes.getLong(index), buffer);
+      if (record != null) {
+        Task task = tasks.get(record.getHash());
+        if (task != null) {
+          waits.recordChange(task);
+        }
+        staleFacts.checkDependent(record, batch.getCauseHash());
+      }
+    }
+  }
+}
