@@ -35,6 +35,10 @@ final class EvidenceFeed {
   // The log delivers a large entry promptly, so it is sent here only if that has failed.
   private static final long LARGE_ENTRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+  // A barrier would wait behind a larger entry, and no resend timeout suits every link. So only the
+  // log carries it.
+  private static final int MAX_ENTRY_BYTES = 256 << 10;
+
   /** Applies a stable entry to the root state. */
   interface Applier {
     void applyStableEntry(long revision, RootEntry entry);
@@ -225,8 +229,9 @@ final class EvidenceFeed {
     for (long bytes = 0; bytes < MAX_MESSAGE_BYTES && !missing.isEmpty(); ) {
       Link link = missing.remove();
       int entryBytes = link.entry().getPayload().size();
-      if (entryBytes >= ConsensusGroup.LEARNER_BATCH_BYTES
-          && now - link.receivedNanos() < LARGE_ENTRY_DELAY_NANOS) {
+      if (entryBytes > MAX_ENTRY_BYTES
+          || (entryBytes >= ConsensusGroup.LEARNER_BATCH_BYTES
+              && now - link.receivedNanos() < LARGE_ENTRY_DELAY_NANOS)) {
         break;
       }
       sync.addEntries(link.entry());

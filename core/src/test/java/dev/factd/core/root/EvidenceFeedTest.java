@@ -1,6 +1,5 @@
 package dev.factd.core.root;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.testing.GcFinalization;
@@ -13,14 +12,12 @@ import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.MemoryReport;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.core.wire.Sync;
-import dev.factd.testsupport.OpenBugException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EvidenceFeedTest {
   private static final int ENTRY_COUNT = 20;
@@ -130,10 +127,7 @@ class EvidenceFeedTest {
 
   /** One copy of 7 MiB takes 6 s at 10 Mbit/s, so no acknowledgement can arrive earlier. */
   @Test
-  @ExpectedToFail(
-      value = "The resend timeout assumes a link of 5 MB/s",
-      withExceptions = OpenBugException.class)
-  void largeEntryIsNotSentAgainWhileASlowLinkCarriesIt() {
+  void largeEntryIsNotSentWhileTheLogCarriesItOnASlowLink() {
     StoppedLoop loop = new StoppedLoop();
     EvidenceFeed feed =
         new EvidenceFeed(
@@ -153,7 +147,7 @@ class EvidenceFeedTest {
       feed.fillSync(1, sync, true);
     }
 
-    assertBugIsFixed(() -> assertThat(sync.getEntriesCount()).isLessThanOrEqualTo(1));
+    assertThat(sync.getEntriesList()).isEmpty();
   }
 
   private static EvidenceFeed createFeed(int nodeId, List<Long> appliedRevisions) {
