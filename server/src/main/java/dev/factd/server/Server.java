@@ -242,7 +242,10 @@ final class Server {
       node.prepareToStop().get(HANDOVER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
       LOG.info("Node {} has handed over its leaderships, and stops", options.nodeId);
     } catch (ExecutionException | InterruptedException | TimeoutException e) {
-      LOG.warn("Node {} stops while it still leads a group: {}", options.nodeId, e.toString());
+      LOG.warn(
+          "Node {} stops while it still leads a group or votes in one: {}",
+          options.nodeId,
+          e.toString());
     }
     NonBlockingLogStream.STANDARD_ERROR.drainBuffer();
   }

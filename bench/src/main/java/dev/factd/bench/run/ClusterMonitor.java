@@ -93,6 +93,7 @@ final class ClusterMonitor implements AutoCloseable {
   void recordTimeline() throws InterruptedException {
     while (true) {
       ClusterProgress progress = fetchProgress();
+      progress.findRootVoters().ifPresent(run::setRootVoters);
       run.getMeasurements()
           .staleCounts
           .add(new Measurements.StaleCount(System.nanoTime(), progress.sumStaleFacts()));

@@ -24,6 +24,10 @@ record ClusterProgress(List<NodeStatus> nodes, List<ShardStatus> leaders) {
     return Leaders.findRootLeader(nodes).map(node -> node.getTopology().getNodeId());
   }
 
+  Optional<List<Integer>> findRootVoters() {
+    return Leaders.findRootLeader(nodes).map(node -> node.getTopology().getRootVotersList());
+  }
+
   boolean hasAllLeaders() {
     return !leaders.isEmpty() && leaders.size() == getTopology().getShardsCount();
   }

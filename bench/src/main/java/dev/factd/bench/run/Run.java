@@ -231,8 +231,13 @@ public final class Run implements MeasuredRun, AutoCloseable {
     return monitor;
   }
 
-  void setTopology(Topology value) {
+  synchronized void setTopology(Topology value) {
     topology = value;
+  }
+
+  /** The cluster replaces a silent root voter by itself. */
+  synchronized void setRootVoters(List<Integer> voterIds) {
+    topology = topology.toBuilder().clearRootVoters().addAllRootVoters(voterIds).build();
   }
 
   void setWindow(Interval value) {

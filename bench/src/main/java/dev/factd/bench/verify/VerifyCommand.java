@@ -122,8 +122,16 @@ public final class VerifyCommand implements Callable<Integer> {
     options.rejoinTimeoutSeconds = rejoinTimeoutSeconds;
     // With the default fanout, five nodes need no barrier relay.
     List<String> relayArguments = seed % 4 == 0 ? List.of() : List.of("--relay-fanout=1");
+    // With five root voters on five nodes, neither a shard nor most nodes can be in the minority.
+    boolean needsThreeVoters =
+        replicaCount == 3
+            && (faultTypes.contains(FaultType.SHARD_IN_MINORITY)
+                || faultTypes.contains(FaultType.LARGE_MINORITY));
+    List<String> voterArguments = needsThreeVoters ? List.of("--max-root-voters=3") : List.of();
     options.serverArguments =
-        Stream.of(SERVER_ARGUMENTS, relayArguments, serverArguments).flatMap(List::stream).toList();
+        Stream.of(SERVER_ARGUMENTS, relayArguments, voterArguments, serverArguments)
+            .flatMap(List::stream)
+            .toList();
     if (workDirectory != null) {
       options.workDirectory = workDirectory;
     }

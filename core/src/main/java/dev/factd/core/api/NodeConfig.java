@@ -10,8 +10,9 @@ import java.util.Set;
  * @param initialNodes the nodes that founded the cluster, the same on each of them; empty on a node
  *     that waits until the cluster contacts it
  * @param shardCount used only when the cluster is founded
- * @param replicaCount replicas of each shard and root voters; used only when the cluster is founded
+ * @param replicaCount replicas of each shard; used only when the cluster is founded
  * @param isReplicaCountExplicit whether {@code replicaCount} stays when the cluster grows
+ * @param maxRootVoterCount 3 or 5; used only when the cluster is founded
  * @param outboxQuotaBytes repairs of a shard stop while its unacknowledged notices exceed this
  * @param maxStaleFactCount the stale facts of this node's leaders at which their shards get no
  *     defines
@@ -28,6 +29,7 @@ public record NodeConfig(
     int shardCount,
     int replicaCount,
     boolean isReplicaCountExplicit,
+    int maxRootVoterCount,
     long outboxQuotaBytes,
     long maxStaleFactCount,
     long sweepIntervalMillis,

@@ -29,6 +29,7 @@ final class FailureDetector {
     long incarnation;
     long startNanos;
     boolean hasBeenReady;
+    boolean isStopping;
 
     /** Whether the previous run ended before it was ready. */
     boolean followsFailedStart;
@@ -77,6 +78,7 @@ final class FailureDetector {
       runs.put(nodeId, run);
     }
     run.hasBeenReady |= heartbeat.getIsReady();
+    run.isStopping = heartbeat.getIsStopping();
     return run;
   }
 
@@ -91,7 +93,8 @@ final class FailureDetector {
     runs.clear();
   }
 
-  DemotionPolicy createDemotionPolicy(ClusterLayout layout) {
+  /** {@code voterCount} is the intended number of voters of the groups that it is for. */
+  DemotionPolicy createDemotionPolicy(ClusterLayout layout, int voterCount) {
     Set<Integer> silentIds =
         Layouts.listNodeIds(layout).stream()
             .filter(id -> getHealth(id).isSilent())
@@ -101,7 +104,7 @@ final class FailureDetector {
             .filter(id -> silentIds.contains(id) || !isResponsive(id))
             .collect(Collectors.toSet());
     return new DemotionPolicy(
-        layout.getReplicaCount(),
+        voterCount,
         silentIds,
         unresponsiveIds,
         Sets.difference(servingNodeIds, silentIds).immutableCopy());
@@ -122,7 +125,8 @@ final class FailureDetector {
     if (silenceNanos > deadNodeTimeoutNanos) {
       return NodeHealth.DEAD;
     }
-    return silenceNanos > getUnreachableTimeoutNanos()
+    Run run = runs.get(nodeId);
+    return silenceNanos > getUnreachableTimeoutNanos() || (run != null && run.isStopping)
         ? NodeHealth.UNREACHABLE
         : NodeHealth.UNREADY;
   }

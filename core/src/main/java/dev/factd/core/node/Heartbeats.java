@@ -42,6 +42,7 @@ final class Heartbeats {
         Heartbeat.newBuilder()
             .setIsServing(member.isServing())
             .setIsReady(member.isReady())
+            .setIsStopping(member.isStopping())
             .setIsIndexing(
                 !member.shards.getReplicas().stream()
                     .allMatch(

@@ -3,6 +3,7 @@ package dev.factd.core.node;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.placement.LayoutPlanner;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.ReplicaCounts;
 import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Placement;
@@ -21,7 +22,11 @@ public final class InitialLayout {
   public static ClusterLayout createRestoredLayout(
       ClusterLayout original, List<NodeInfo> nodes, int replicaCount, long baseRevision) {
     ClusterLayout initial =
-        createLayout(nodes, Layouts.getShardMap(original).shardCount(), replicaCount);
+        createLayout(
+            nodes,
+            Layouts.getShardMap(original).shardCount(),
+            replicaCount,
+            original.getMaxRootVoterCount());
     return ShardFounding.planNextLayout(initial, _ -> true).orElseThrow().toBuilder()
         .setFoundingShardCount(original.getFoundingShardCount())
         .setGeneration(RESTORED_GENERATION)
@@ -34,14 +39,20 @@ public final class InitialLayout {
     if (config.initialNodes().isEmpty()) {
       return ClusterLayout.getDefaultInstance();
     }
-    return createLayout(config.initialNodes(), config.shardCount(), config.replicaCount())
+    return createLayout(
+            config.initialNodes(),
+            config.shardCount(),
+            config.replicaCount(),
+            config.maxRootVoterCount() < ReplicaCounts.MAX_ROOT_VOTER_COUNT
+                ? config.maxRootVoterCount()
+                : 0)
         .toBuilder()
         .setIsReplicaCountExplicit(config.isReplicaCountExplicit())
         .build();
   }
 
   public static ClusterLayout createLayout(
-      List<NodeInfo> initialNodes, int shardCount, int maxReplicaCount) {
+      List<NodeInfo> initialNodes, int shardCount, int maxReplicaCount, int maxRootVoterCount) {
     List<NodeInfo> nodes =
         initialNodes.stream().sorted(Comparator.comparingInt(NodeInfo::getId)).toList();
     int replicaCount = Math.min(maxReplicaCount, nodes.size());
@@ -49,7 +60,8 @@ public final class InitialLayout {
         ClusterLayout.newBuilder()
             .setGeneration(1)
             .addAllNodes(nodes)
-            .setReplicaCount(replicaCount);
+            .setReplicaCount(replicaCount)
+            .setMaxRootVoterCount(maxRootVoterCount);
     nodes.subList(0, replicaCount).forEach(node -> layout.addVoters(node.getId()));
     for (int shard = 0; shard < shardCount; shard++) {
       Placement.Builder placement = layout.addShardsBuilder();

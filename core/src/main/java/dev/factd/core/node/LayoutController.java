@@ -12,6 +12,7 @@ import dev.factd.core.placement.LayoutPlanner;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.MembershipChanges;
 import dev.factd.core.placement.NodeHealth;
+import dev.factd.core.placement.ReplicaCounts;
 import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.placement.SplitPlanner;
 import dev.factd.core.placement.TakeoverPlanner;
@@ -108,7 +109,7 @@ final class LayoutController {
       root.appendEntry(
           RootEntry.newBuilder().setStableRevision(root.getTable().getRevision()).build());
     }
-    DemotionPolicy demotions = failureDetector.createDemotionPolicy(layout);
+    DemotionPolicy demotions = failureDetector.createDemotionPolicy(layout, ReplicaCounts.getRootVoterCount(layout));
     Members target =
         demotions.applyDemotions(
             omitUnstartedNodes(Layouts.getRootMembers(layout)),

@@ -1,6 +1,9 @@
 package dev.factd.core.node;
 
+import dev.factd.core.placement.ReplicaCounts;
+import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardReplica;
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Leadership;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,10 +14,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Transfers every leadership of a node that is degraded or about to stop. Runs on the node loop.
+ * Transfers every leadership of a node that is degraded or about to stop, and waits for the
+ * demotion of the latter. Runs on the node loop.
  */
 final class LeadershipHandover {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -38,17 +43,47 @@ final class LeadershipHandover {
   }
 
   /**
-   * Completes {@code completion} when this node leads no group that has another ready voter. The
-   * last pass gives the successors time to collect this node's vote.
+   * Completes {@code completion} when this node leads no group that has another ready voter, and
+   * votes in none that can demote it. The last pass gives the successors time to collect this
+   * node's vote.
    */
   void transferBeforeStop(CompletableFuture<Void> completion) {
     transferGroups(
         voter -> member.directory.getReadyNanos(voter) >= 0, ShardReplica::transferLeadership);
     member.loop.schedule(
         POLL_NANOS,
-        transferCounts.isEmpty()
+        transferCounts.isEmpty() && !isDemotionPending()
             ? () -> completion.complete(null)
             : () -> transferBeforeStop(completion));
+  }
+
+  private boolean isDemotionPending() {
+    ClusterLayout layout = member.getLayout();
+    return member.isServing()
+        && (canDemote(LeaderDirectory.ROOT_GROUP, layout.getVotersList())
+            || IntStream.range(0, layout.getShardsCount())
+                .anyMatch(
+                    shard ->
+                        canDemote(
+                            LeaderDirectory.getGroupId(shard),
+                            layout.getShards(shard).getReplicasList())));
+  }
+
+  /** A group that lacks a voter keeps this one, so nodes that stop together do not wait. */
+  private boolean canDemote(int groupId, List<Integer> voterIds) {
+    int nodeId = member.getConfig().nodeId();
+    Leadership leadership = member.directory.getLeadership(groupId);
+    return voterIds.size() >= ReplicaCounts.DEFAULT_COUNT
+        && voterIds.contains(nodeId)
+        && member
+            .directory
+            .listLiveNodeIds()
+            .containsAll(voterIds.stream().filter(id -> id != nodeId).toList())
+        && voterIds.stream()
+            .filter(id -> id != nodeId)
+            .map(member.directory::getHeartbeat)
+            .allMatch(heartbeat -> heartbeat.getIsServing() && !heartbeat.getIsStopping())
+        && (leadership == null || leadership.getVotersList().containsAll(voterIds));
   }
 
   /**

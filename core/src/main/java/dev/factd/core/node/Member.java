@@ -161,7 +161,9 @@ final class Member implements ShardHost, RootListener {
     tick();
   }
 
-  /** Reports this node as not ready, and hands over its leaderships. It goes on serving. */
+  /**
+   * Reports this node as not ready, and hands over its leaderships and votes. It goes on serving.
+   */
   void prepareToStop(CompletableFuture<Void> completion) {
     isStopping = true;
     heartbeats.broadcastHeartbeat();
@@ -170,6 +172,10 @@ final class Member implements ShardHost, RootListener {
 
   ClusterLayout getLayout() {
     return layout;
+  }
+
+  boolean isStopping() {
+    return isStopping;
   }
 
   boolean isRemoved() {
@@ -236,8 +242,8 @@ final class Member implements ShardHost, RootListener {
       root.selectRelay(config.nodeId(), environment.getRelayFanout());
       heartbeats.sendPeriodicHeartbeat();
       controller.tick();
-      diskTrusts.tick();
-      replicas.advanceMoves(failureDetector.createDemotionPolicy(layout));
+diskTrusts.tick();
+      replicas.advanceMoves(failureDetector.createDemotionPolicy(layout, layout.getReplicaCount()));
     }
     if (++tickCount % TICKS_PER_BALANCING == 0) {
       replicas.balanceLeaders();

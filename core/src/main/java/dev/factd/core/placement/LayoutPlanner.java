@@ -18,6 +18,7 @@ public final class LayoutPlanner {
     NodePool pool = new NodePool(layout, observation);
     ClusterLayout.Builder next =
         ReplicaCounts.planCount(layout, observation, pool).toBuilder()
+            .setRootVoterCount(ReplicaCounts.planRootVoterCount(layout, pool))
             .clearVoters()
             .addAllVoters(VoterPlanner.planVoters(layout, observation, pool))
             .clearShards()

@@ -90,6 +90,7 @@ public final class MembershipChanges {
                 layout.getNodesList().stream()
                     .filter(node -> survivorIds.contains(node.getId()))
                     .toList())
+            .clearRootVoterCount()
             .clearVoters()
             .addAllVoters(rootVoters)
             .clearLeavingNodes()

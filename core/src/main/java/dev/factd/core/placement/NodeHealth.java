@@ -4,9 +4,11 @@ package dev.factd.core.placement;
 public enum NodeHealth {
   /** It has caught up, and may receive replicas. */
   READY,
-  /** It is starting, catching up or stopping, or has been silent only briefly. */
+  /** It is starting or catching up, or has been silent only briefly. */
   UNREADY,
-  /** It has been silent for so long that it is demoted, and a move to it is abandoned. */
+  /**
+   * It is stopping or has been silent for seconds, so it is demoted, and a move to it is abandoned.
+   */
   UNREACHABLE,
   /** It has been silent for the dead node timeout, so its replicas are rebuilt elsewhere. */
   DEAD;

@@ -34,8 +34,11 @@ final class NodePool {
 
   /** Returns whether the node's replicas belong elsewhere. */
   boolean isEvicted(int nodeId) {
-    return layout.getLeavingNodesList().contains(nodeId)
-        || observation.getHealth(nodeId) == NodeHealth.DEAD;
+    return isLeaving(nodeId) || observation.getHealth(nodeId) == NodeHealth.DEAD;
+  }
+
+  boolean isLeaving(int nodeId) {
+    return layout.getLeavingNodesList().contains(nodeId);
   }
 
   /** Returns the nodes outside {@code members} that may receive a replica. */

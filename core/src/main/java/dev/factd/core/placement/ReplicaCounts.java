@@ -13,7 +13,33 @@ public final class ReplicaCounts {
 
   public static final List<Integer> PERMITTED_COUNTS = List.of(1, 3, 5);
 
+  /** With this many usable nodes, the root group outlasts any two. See journal/root-voters.md. */
+  public static final int MAX_ROOT_VOTER_COUNT = 5;
+
   private ReplicaCounts() {}
+
+  public static int getRootVoterCount(ClusterLayout layout) {
+    return Math.max(layout.getRootVoterCount(), layout.getReplicaCount());
+  }
+
+  /** Like {@link #getEffectiveCount}, for the root group. */
+  public static int getEffectiveRootCount(ClusterLayout layout) {
+    return Math.max(layout.getRootVoterCount(), getEffectiveCount(layout, layout.getVotersList()));
+  }
+
+  /** Returns the next value of {@code root_voter_count}. */
+  static int planRootVoterCount(ClusterLayout layout, NodePool pool) {
+    if (getReachedCount(layout) != DEFAULT_COUNT
+        || layout.getMaxRootVoterCount() == DEFAULT_COUNT) {
+      return 0;
+    }
+    // The count rises only with ready nodes, and falls only for dead and leaving ones.
+    long nodeCount =
+        layout.getRootVoterCount() == 0
+            ? pool.listDestinations(List.of()).size()
+            : Layouts.listNodeIds(layout).stream().filter(id -> !pool.isEvicted(id)).count();
+    return nodeCount >= MAX_ROOT_VOTER_COUNT ? MAX_ROOT_VOTER_COUNT : 0;
+  }
 
   /**
    * Returns the replica count by which a group with {@code replicaIds} restarts. A raise takes

@@ -107,7 +107,9 @@ final class ShardPlanner {
   private void repairShard(int shard) {
     List<Integer> replicas = placements.get(shard).getReplicasList();
     Optional<Integer> evicted =
-        replicas.stream().filter(pool::isEvicted).min(Comparator.comparing(pool::isReady));
+        replicas.stream()
+            .filter(pool::isEvicted)
+            .min(Comparator.comparing(pool::isReady).thenComparing(id -> !pool.isLeaving(id)));
     if (evicted.isEmpty() && replicas.size() >= layout.getReplicaCount()) {
       return;
     }

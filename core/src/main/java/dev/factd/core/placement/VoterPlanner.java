@@ -20,14 +20,15 @@ final class VoterPlanner {
     List<Integer> missingIds = voters.stream().filter(id -> !logVoters.contains(id)).toList();
     // Beside a demoted voter, the log can drop another one only once a replacement votes.
     boolean needsReplacement =
-        !missingIds.isEmpty() && voters.size() - missingIds.size() < layout.getReplicaCount() - 1;
+        !missingIds.isEmpty()
+            && voters.size() - missingIds.size() < ReplicaCounts.getRootVoterCount(layout) - 1;
     if (!(voters.containsAll(logVoters) || needsReplacement)
-        || !missingIds.stream().allMatch(id -> pool.isSilent(id) || hasFailed(id, pool))) {
+        || !missingIds.stream().allMatch(id -> hasFailed(id, pool))) {
       // The log has not followed the last step. It never includes a node that does not catch up.
       return voters;
     }
     List<Integer> next;
-    if (voters.size() > layout.getReplicaCount()) {
+    if (voters.size() > ReplicaCounts.getRootVoterCount(layout)) {
       next = removeWorstVoter(voters, pool);
     } else {
       next =
@@ -50,21 +51,34 @@ final class VoterPlanner {
       ClusterLayout layout, List<Integer> missingIds, NodePool pool) {
     List<Integer> voters = layout.getVotersList();
     return voters.stream()
-        .filter(id -> hasFailed(id, pool))
+        .filter(id -> !pool.isReady(id) && isReplaceable(id, voters, pool))
         .min(comparing(id -> !missingIds.contains(id)))
-        .filter(_ -> voters.size() > 1 && voters.size() == layout.getReplicaCount());
+        .filter(_ -> voters.size() > 1 && voters.size() == ReplicaCounts.getRootVoterCount(layout));
   }
 
-  /** Returns whether the node is dead, or is leaving and not ready. */
   private static boolean hasFailed(int nodeId, NodePool pool) {
-    return pool.isEvicted(nodeId) && !pool.isReady(nodeId);
+    return (pool.isEvicted(nodeId) || pool.isSilent(nodeId)) && !pool.isReady(nodeId);
+  }
+
+  /**
+   * Every learner has the log, so a silent voter is replaced long before it is dead. It does not
+   * take a destination that a leaving voter needs.
+   */
+  private static boolean isReplaceable(int nodeId, List<Integer> voters, NodePool pool) {
+    long reservedCount =
+        voters.stream()
+            .filter(id -> pool.isLeaving(id) && !(pool.isReady(id) && pool.isEvicted(nodeId)))
+            .count();
+    return pool.isLeaving(nodeId)
+        || (pool.isSilent(nodeId) && pool.listDestinations(voters).size() > reservedCount);
   }
 
   private static Optional<Integer> findAddition(ClusterLayout layout, NodePool pool) {
     List<Integer> voters = layout.getVotersList();
-    List<Integer> retained = voters.stream().filter(id -> !pool.isEvicted(id)).toList();
+    List<Integer> retained =
+        voters.stream().filter(id -> !isReplaceable(id, voters, pool)).toList();
     List<Integer> destinations = pool.listDestinations(voters);
-    if (retained.size() < layout.getReplicaCount()) {
+    if (retained.size() < ReplicaCounts.getRootVoterCount(layout)) {
       return destinations.stream()
           .min(comparingInt(id -> pool.computeCollisionCost(Layouts.append(retained, id))));
     }
@@ -84,7 +98,8 @@ final class VoterPlanner {
     int worst =
         voters.stream()
             .min(
-                comparing((Integer id) -> !pool.isEvicted(id))
+                comparing((Integer id) -> !(pool.isLeaving(id) && !pool.isReady(id)))
+                    .thenComparing(id -> !pool.isEvicted(id))
                     .thenComparing(id -> !pool.isSilent(id))
                     .thenComparingInt(
                         id -> pool.computeCollisionCost(Layouts.subtract(voters, List.of(id)))))

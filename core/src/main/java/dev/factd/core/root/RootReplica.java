@@ -139,7 +139,7 @@ public final class RootReplica implements StateMachine {
             hadLog ? new LogPosition(1, 1) : LogPosition.EMPTY,
             List.of(),
             List.of(),
-            ReplicaCounts.getEffectiveCount(layout, layout.getVotersList()),
+            ReplicaCounts.getEffectiveRootCount(layout),
             // No shard serves without a barrier, so only this group must rule out a recovery.
             true,
             layout.getRemovedNodesList(),

@@ -48,7 +48,7 @@ class ReplicaManagerTest {
               return null;
             });
     NodeConfig config =
-        new NodeConfig(0, List.of(), 1, 1, true, 1, 1, 1, 1, Set.of(), List.of(), false, false);
+        new NodeConfig(0, List.of(), 1, 1, true, 5, 1, 1, 1, 1, Set.of(), List.of(), false, false);
     ShardHost host =
         createStub(
             ShardHost.class,

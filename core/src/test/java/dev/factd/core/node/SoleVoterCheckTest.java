@@ -64,6 +64,7 @@ class SoleVoterCheckTest {
             1,
             1,
             true,
+            5,
             1,
             1,
             1,

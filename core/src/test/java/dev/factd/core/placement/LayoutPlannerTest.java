@@ -4,7 +4,6 @@ import static dev.factd.core.placement.TestLayouts.addNode;
 import static dev.factd.core.placement.TestLayouts.createLayout;
 import static dev.factd.core.placement.TestLayouts.createNode;
 import static dev.factd.core.placement.TestLayouts.removeNode;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
@@ -12,16 +11,15 @@ import dev.factd.core.placement.ClusterObservation.ShardReport;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.EntryPosition;
 import dev.factd.core.wire.Placement;
-import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LayoutPlannerTest {
   private static final EntryPosition POSITION =
@@ -50,10 +48,11 @@ class LayoutPlannerTest {
   }
 
   @Test
-  void nothingMovesOffOrOntoANodeThatIsOnlyDown() {
+  void noShardMovesOffOrOntoANodeThatIsOnlyDown() {
     for (NodeHealth health : List.of(NodeHealth.UNREADY, NodeHealth.UNREACHABLE)) {
       ClusterLayout layout = createLayout(4, 6);
-      assertThat(planUntilStable(layout, Map.of(0, health))).isEqualTo(layout);
+      assertThat(planUntilStable(layout, Map.of(0, health)).getShardsList())
+          .isEqualTo(layout.getShardsList());
       assertThat(planUntilStable(layout, Map.of(3, health))).isEqualTo(layout);
     }
   }
@@ -100,14 +99,33 @@ class LayoutPlannerTest {
   }
 
   @Test
-  void demotedVoterIsReplacedOnlyOnceItIsDead() {
+  void rootVotersLeaveALostZoneAndReturnToIt() {
+    ClusterLayout layout = createLayout(9, 9);
+    for (int id = 0; id < 9; id++) {
+      layout = addNode(layout, createNode(id, "z" + id / 3, ""));
+    }
+    NodeHealth silent = NodeHealth.UNREACHABLE;
+
+    ClusterLayout reduced =
+        planUntilStable(planUntilStable(layout, Map.of()), Map.of(0, silent, 1, silent, 2, silent));
+
+    assertThat(reduced.getVotersList()).hasSize(5).doesNotContain(0, 1, 2);
+    assertThat(
+            planUntilStable(reduced, Map.of()).getVotersList().stream()
+                .collect(Collectors.groupingBy(id -> id / 3, Collectors.counting()))
+                .values())
+        .containsExactlyInAnyOrder(1L, 2L, 2L);
+  }
+
+  @Test
+  void demotedVoterIsReplacedOnceItIsSilent() {
     ClusterLayout layout = createLayout(4, 1);
-    for (NodeHealth health : List.of(NodeHealth.UNREACHABLE, NodeHealth.DEAD)) {
+    for (NodeHealth health : List.of(NodeHealth.UNREADY, NodeHealth.UNREACHABLE, NodeHealth.DEAD)) {
       ClusterObservation observation =
           new ClusterObservation(
               observe(layout, Map.of(2, health)).nodeHealth(), Set.of(0, 1), Map.of());
       assertThat(LayoutPlanner.planNextLayout(layout, observation).orElse(layout).getVotersList())
-          .isEqualTo(health == NodeHealth.DEAD ? List.of(0, 1) : List.of(0, 1, 2));
+          .isEqualTo(health.isSilent() ? List.of(0, 1) : List.of(0, 1, 2));
     }
   }
 
@@ -128,21 +146,12 @@ class LayoutPlannerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The new node takes replicas of the dead node instead of the leaving one",
-      withExceptions = OpenBugException.class)
   void replacementOfEitherOfTwoDeadNodesFinishes() {
     assertThat(replaceDeadNode(1, 3, NodeHealth.UNREACHABLE)).doesNotContain(1);
     assertThat(replaceDeadNode(3, 1, NodeHealth.UNREACHABLE)).doesNotContain(3);
 
-    List<Integer> idsAfterFirst = replaceDeadNode(1, 3, NodeHealth.DEAD);
-    List<Integer> idsAfterSecond = replaceDeadNode(3, 1, NodeHealth.DEAD);
-
-    assertBugIsFixed(
-        () -> {
-          assertThat(idsAfterFirst).doesNotContain(1);
-          assertThat(idsAfterSecond).doesNotContain(3);
-        });
+    assertThat(replaceDeadNode(1, 3, NodeHealth.DEAD)).doesNotContain(1);
+    assertThat(replaceDeadNode(3, 1, NodeHealth.DEAD)).doesNotContain(3);
   }
 
   /** Returns the node ids of a cluster of five replicas once its layout is stable. */
@@ -182,14 +191,17 @@ class LayoutPlannerTest {
         machines.add(zones.getLast() + "m" + random.nextInt(2));
         labeled = addNode(labeled, createNode(id, zones.getLast(), machines.getLast()));
       }
-      for (List<Integer> group : listGroups(planUntilStable(labeled, Map.of()))) {
-        assertThat(group).hasSize(3).doesNotHaveDuplicates();
+      List<List<Integer>> groups = listGroups(planUntilStable(labeled, Map.of()));
+      assertThat(groups.getFirst()).hasSize(nodeCount < 5 ? 3 : 5);
+      assertThat(groups.subList(1, groups.size())).allMatch(group -> group.size() == 3);
+      for (List<Integer> group : groups) {
+        assertThat(group).doesNotHaveDuplicates();
         assertThat(group.stream().map(zones::get).distinct())
             .as("zones with seed %d", seed)
-            .hasSize(Math.min(3, Set.copyOf(zones).size()));
+            .hasSize(Math.min(group.size(), Set.copyOf(zones).size()));
         assertThat(group.stream().map(machines::get).distinct())
             .as("machines with seed %d", seed)
-            .hasSize(Math.min(3, Set.copyOf(machines).size()));
+            .hasSize(Math.min(group.size(), Set.copyOf(machines).size()));
       }
     }
   }

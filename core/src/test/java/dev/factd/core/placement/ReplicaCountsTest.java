@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class ReplicaCountsTest {
   /** Three nodes with one replica, as format 3 stores them. */
   private static final ClusterLayout UPGRADED_LAYOUT =
-      InitialLayout.createLayout(TestLayouts.createLayout(3, 0).getNodesList(), 4, 1);
+      InitialLayout.createLayout(TestLayouts.createLayout(3, 0).getNodesList(), 4, 1, 0);
 
   @Test
   void upgradedClusterKeepsItsCountUntilANodeIsAdded() {

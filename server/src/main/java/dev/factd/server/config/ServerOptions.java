@@ -103,6 +103,14 @@ public final class ServerOptions {
   @Nullable Integer replicaCount;
 
   @Option(
+      names = "--max-root-voters",
+      paramLabel = "N",
+      defaultValue = "" + ReplicaCounts.MAX_ROOT_VOTER_COUNT,
+      description =
+          "For a new cluster with 3 replicas: 3 or 5, the root voters once it has five nodes. Default: ${DEFAULT-VALUE}.")
+  int maxRootVoterCount;
+
+  @Option(
       names = "--outbox-quota-bytes",
       paramLabel = "N",
       defaultValue = "" + NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
@@ -309,6 +317,11 @@ public final class ServerOptions {
             replicaCount,
             nodeCount < ReplicaCounts.DEFAULT_COUNT ? 1 : ReplicaCounts.DEFAULT_COUNT);
     checkReplicaCount(replicas, foundingNodes.size());
+    checkArgument(
+        (maxRootVoterCount == 3 || maxRootVoterCount == 5) && maxRootVoterCount >= replicas,
+        "--max-root-voters must be 3 or 5, and at least the replica count %s, but is %s",
+        replicas,
+        maxRootVoterCount);
     // Every node also replicates the root group.
     int shardsPerNode = Math.min(DEFAULT_SHARDS_PER_NODE, (MAX_GROUPS_PER_NODE - 1) / replicas);
     int shards = Objects.requireNonNullElse(shardCount, nodeCount * shardsPerNode);
@@ -337,6 +350,7 @@ public final class ServerOptions {
         shards,
         replicas,
         replicaCount != null,
+        maxRootVoterCount,
         outboxQuotaBytes,
         maxStaleFactCount,
         sweepIntervalMillis,

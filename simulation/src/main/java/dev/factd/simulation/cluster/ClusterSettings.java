@@ -84,6 +84,14 @@ public record ClusterSettings(
         3_000,
         maxClockDrift,
         raft);
+}
+
+  /**
+   * Half of the large clusters keep three root voters, so that most of their nodes can be a
+   * minority.
+   */
+  public int getMaxRootVoterCount() {
+    return replicaCount == 3 && shardCount % 2 == 1 ? 3 : 5;
   }
 
   public static NodeInfo createNodeInfo(int nodeId) {
@@ -107,6 +115,7 @@ public record ClusterSettings(
         shardCount,
         replicaCount,
         isReplicaCountExplicit,
+        getMaxRootVoterCount(),
         outboxQuotaBytes,
         Long.MAX_VALUE,
         sweepIntervalMillis,

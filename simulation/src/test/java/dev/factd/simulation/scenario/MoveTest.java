@@ -158,15 +158,12 @@ class MoveTest {
         context.cluster.crashNode(nodeId);
         context.runFor(15_000);
       }
-      var _ =
-          context
-              .getApi(0)
-              .changeMembership(createReplacement(4, 5).toBuilder().clearRemove().build());
-      context.waitUntilReady(5);
-      // Node 5 stays ready, but does not count as caught up.
-      context.network.dropMessages(matchNode(5, ROOT_GROUP));
-      context.runFor(1_000);
       var _ = context.getApi(0).changeMembership(createReplacement(4, 5));
+      context.waitUntil(() -> consensus.getReplicas().stream().anyMatch(replica -> replica.getNodeId() == 5 && replica.describeRecovery().isEmpty()));
+      // Node 5 becomes ready, but does not count as caught up.
+      context.network.dropMessages(matchNode(5));
+      context.runFor(2_500);
+      context.network.dropMessages(matchNode(5, ROOT_GROUP));
       context.waitUntil(() -> consensus.getSavedLayout(0).getVotersList().contains(5));
       context.cluster.crashNode(5);
       context.runFor(10_000);

@@ -173,7 +173,8 @@ class NodeFaultTest {
   void largerSideWithoutRootMajorityRefusesWhileItsVoterIsRemoved(@TempDir Path directory)
       throws Exception {
     try (TestCluster cluster =
-        TestCluster.start(directory, 5, "--replicas", "3", "--shards", "5")) {
+        TestCluster.start(
+            directory, 5, "--replicas", "3", "--shards", "5", "--max-root-voters=3")) {
       try (Worker _ = startWorker(cluster)) {
         defineQuotes(cluster, List.of("quote"));
       }

@@ -154,7 +154,8 @@ class RecoveryTest {
   /** The root voters return to copies from before two splits. Nodes 3 and 4 keep running. */
   @ConcurrentTest
   void lostSplitsContinueFromSurvivingReplicas() throws Exception {
-    try (TestCluster cluster = TestCluster.start(directory, 5, "--shards=2")) {
+    try (TestCluster cluster =
+        TestCluster.start(directory, 5, "--shards=2", "--max-root-voters=3")) {
       FactdClient client = cluster.getClient();
       List<LocalNode> voters = cluster.getProcesses().getNodes().subList(0, 3);
       List<String> keys = createKeys("quote/", 200);
