@@ -11,6 +11,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Raft gate](raft-gate.md): the replica layer that production and the simulation share, and the tests that the new core must pass.
 - [A Raft core without threads or I/O](raft-core.md)
 - [The production host of the Raft core](raft-host.md)
+- [Five root voters, and planned stops](root-voters.md)
 - [The independent review of the Raft core](raft-review.md)
 - [Rejoin with an old or empty disk](rejoin.md)
 - [Takeover](takeover.md): a shard continues when a second replica fails.

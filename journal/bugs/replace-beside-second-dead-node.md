@@ -1,4 +1,4 @@
-# Open: a replacement does not finish while a second node is dead
+# a replacement does not finish while a second node is dead
 
 **Found by** an independent tester (a model), on five real nodes with five replicas.
 
@@ -9,3 +9,6 @@
 **Fix.** None was tried, because it was found in the release's final check. The planners could prefer a leaving node.
 
 **Test.** The expected failure `LayoutPlannerTest.replacementOfEitherOfTwoDeadNodesFinishes`.
+
+**Fixed later.** Among failed nodes, a leaving one now loses its replicas and its root vote first, and a root voter that is only silent or dead takes no destination that a leaving one needs.
+The test is no longer an expected failure. It covers the planner, and no real processes ran.

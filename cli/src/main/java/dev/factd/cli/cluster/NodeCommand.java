@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
       NodeCommand.RemoveCommand.class,
       NodeCommand.ReplaceCommand.class,
       NodeCommand.ListCommand.class,
+      CanStopCommand.class,
       NodeCommand.WaitCommand.class,
       TrustDisksCommand.class
     })

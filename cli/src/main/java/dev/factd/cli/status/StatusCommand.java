@@ -137,6 +137,7 @@ public final class StatusCommand extends ClientCommand {
     if (!summary.getSubscriptions().isEmpty()) {
       sections.add(StatusTables.formatSubscriptions(summary.getSubscriptions()));
     }
+    sections.add(FaultTolerance.fromReports(summary.getReports()).describeTolerance());
     List<String> problems = Problems.findProblems(summary);
     sections.add(problems.isEmpty() ? "No problems." : "Problems:" + formatProblems(problems));
     return String.join("\n\n", sections);
@@ -172,6 +173,9 @@ public final class StatusCommand extends ClientCommand {
         .ifPresent(millis -> object.put("estimated_remaining_ms", millis));
     object.put("lease_count", summary.sumOverLeaders(LeaderStatus::getLeaseCount));
     object.put("held_write_count", summary.getHeldWriteCount());
+    FaultTolerance tolerance = FaultTolerance.fromReports(summary.getReports());
+    object.put("losable_node_count", tolerance.countLosableNodes());
+    tolerance.countLosableZones().ifPresent(count -> object.put("losable_zone_count", count));
     object.put("problems", Problems.findProblems(summary));
     object.put("functions", summary.getFunctions().stream().map(ProtoJson::toObject).toList());
     object.put(

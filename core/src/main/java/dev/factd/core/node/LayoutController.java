@@ -109,7 +109,8 @@ final class LayoutController {
       root.appendEntry(
           RootEntry.newBuilder().setStableRevision(root.getTable().getRevision()).build());
     }
-    DemotionPolicy demotions = failureDetector.createDemotionPolicy(layout, ReplicaCounts.getRootVoterCount(layout));
+    DemotionPolicy demotions =
+        failureDetector.createDemotionPolicy(layout, ReplicaCounts.getRootVoterCount(layout));
     Members target =
         demotions.applyDemotions(
             omitUnstartedNodes(Layouts.getRootMembers(layout)),
@@ -122,7 +123,8 @@ final class LayoutController {
     splitAdmission = new ReplicaAdmission(memoryReports);
     IntPredicate isServing = shard -> lostShards.isServing(layout, shard);
     Optional<ClusterLayout> next =
-        planTakeovers(layout, demotions)
+        planTakeovers(
+                layout, failureDetector.createDemotionPolicy(layout, layout.getReplicaCount()))
             .or(() -> ShardFounding.planNextLayout(layout, isServing))
             .or(
                 () ->

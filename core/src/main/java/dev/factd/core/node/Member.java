@@ -242,7 +242,7 @@ final class Member implements ShardHost, RootListener {
       root.selectRelay(config.nodeId(), environment.getRelayFanout());
       heartbeats.sendPeriodicHeartbeat();
       controller.tick();
-diskTrusts.tick();
+      diskTrusts.tick();
       replicas.advanceMoves(failureDetector.createDemotionPolicy(layout, layout.getReplicaCount()));
     }
     if (++tickCount % TICKS_PER_BALANCING == 0) {

@@ -84,7 +84,7 @@ public record ClusterSettings(
         3_000,
         maxClockDrift,
         raft);
-}
+  }
 
   /**
    * Half of the large clusters keep three root voters, so that most of their nodes can be a

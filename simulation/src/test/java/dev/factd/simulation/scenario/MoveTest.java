@@ -159,7 +159,11 @@ class MoveTest {
         context.runFor(15_000);
       }
       var _ = context.getApi(0).changeMembership(createReplacement(4, 5));
-      context.waitUntil(() -> consensus.getReplicas().stream().anyMatch(replica -> replica.getNodeId() == 5 && replica.describeRecovery().isEmpty()));
+      context.waitUntil(
+          () ->
+              consensus.getReplicas().stream()
+                  .anyMatch(
+                      replica -> replica.getNodeId() == 5 && replica.describeRecovery().isEmpty()));
       // Node 5 becomes ready, but does not count as caught up.
       context.network.dropMessages(matchNode(5));
       context.runFor(2_500);

@@ -1,0 +1,35 @@
+# Five root voters, and planned stops
+
+## Problem
+
+With nine nodes, two root voters that failed 60 s apart stopped everything, although six nodes held the root log. A silent voter was replaced only once it was dead, after ten minutes.
+A planned stop also left its node a voter for 7 s, and a restart of another node in that time stopped the group.
+
+## Design
+
+| Rule | Reason |
+| --- | --- |
+| With three replicas and five ready nodes, the layout's `root_voter_count` becomes 5. | The root group then outlasts two simultaneous failures. |
+| It falls back only for dead and leaving nodes. | Five nodes can still lose three, one after the other. A smaller count allows smaller quorums, so silence alone must not lower it. |
+| A ready learner replaces a voter that has been silent for 7 s. | A learner has the log, so nothing is copied. The existing rule for zones moves the vote back. |
+| A leaving voter has the first claim on a spare node. | Otherwise `node replace` loses its new node to another silent voter, and never ends. |
+| A heartbeat with `is_stopping` makes its node count as silent at once. | Demotion, and the replacement of a root voter, then need no new rule. |
+| A stopping node waits for a demotion only while all other voters serve and are not stopping. | A whole cluster stops without a delay. |
+
+Each step is an ordinary joint change of the log's voters, which `consensus/model/rejoin.pml` covers, so the model was not extended.
+
+| Rejected | Why |
+| --- | --- |
+| Deriving the count from the layout's voter list | The list has four entries during a replacement, for a count of 3 as well as 5. Restarted voters and demotions need the intended count. |
+| Five voters with no option | With five nodes, no shard and no larger side can then be in the minority, so `factd verify` would lose two faults. A barrier also asks twice as many peers. |
+| A server call for `can-stop` | A ready node votes in all its groups, so the nodes' statuses suffice. The answer is advice: two scripts that ask at once can both get a yes. |
+
+## Wrong guesses
+
+- The stop first ended as soon as no known leader listed the node. Right after its own transfer it knows no leader, so it left before its demotion.
+- It then waited only if all other voters were *ready*. In a rolling restart, the previous node's readiness reaches the script before it reaches this node.
+- The benchmark's checker took the root voters as fixed between membership changes. It now follows the root leader's layout.
+
+## Remaining
+
+The cost of five voters for barriers is not measured. Placement does not yet limit the pairs of nodes that share a shard.
