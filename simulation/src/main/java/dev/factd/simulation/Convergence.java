@@ -236,8 +236,10 @@ final class Convergence {
               ? topology.getRootVotersList()
               : topology.getShards(groupId - 1).getReplicasList();
       List<Integer> voters = cluster.getConsensus().getCommittedMembers(groupId).voters();
-      if (!Set.copyOf(voters).equals(Set.copyOf(expected))
-          || voters.size() != cluster.getSettings().replicaCount()) {
+      int replicaCount = cluster.getSettings().replicaCount();
+      boolean isLargeRoot = groupId == 0 && replicaCount == 3 && nodeIds.size() >= 5;
+      int expectedCount = isLargeRoot ? cluster.getSettings().getMaxRootVoterCount() : replicaCount;
+      if (!Set.copyOf(voters).equals(Set.copyOf(expected)) || voters.size() != expectedCount) {
         errors.add("group " + groupId + " has the voters " + voters + ", expected " + expected);
       }
       for (int nodeId : nodeIds) {
