@@ -115,11 +115,13 @@ public final class Closure implements ClosureView {
     return -1;
   }
 
-  /** Starts to load the table's versions of the first evidence entries into the cache. */
-  void prefetchVersions(EvidenceTable evidence) {
+  /** Starts to load what a check of the first entries reads into the cache. */
+  void prefetchVersions(EvidenceTable evidence, long currentRevision) {
     for (int index = 0; index < Math.min(entryCount, 64); index++) {
-      if (KeyHash.getKind(getHash(index)) == KeyHash.EVIDENCE) {
-        evidence.prefetchVersion(getHash(index));
+      long hash = getHash(index);
+      if (evidence.mayHaveChangedAfter(hash, currentRevision)
+          && KeyHash.getKind(hash) == KeyHash.EVIDENCE) {
+        evidence.prefetchVersion(hash);
       }
     }
   }
@@ -133,18 +135,25 @@ public final class Closure implements ClosureView {
 
   @Override
   public long findChangedEntry(EvidenceTable evidence) {
-    prefetchVersions(evidence);
-    return findChangedEntry(evidence, true);
+    prefetchVersions(evidence, 0);
+    return findChangedEntry(evidence, true, 0);
   }
 
-  /** Skips the entries of facts and functions unless {@code checksDefinitions}. */
-  long findChangedEntry(EvidenceTable evidence, boolean checksDefinitions) {
+  /**
+   * Skips the entries of facts and functions unless {@code checksDefinitions}. Every entry was
+   * current at {@code currentRevision}, which is 0 if none is known.
+   */
+  long findChangedEntry(EvidenceTable evidence, boolean checksDefinitions, long currentRevision) {
     ByteReader versions = readVersions();
     for (int index = 0; index < entryCount; index++) {
       long hash = getHash(index);
       long version = decodeVersion(versions.readVarint());
-      if ((checksDefinitions || KeyHash.getKind(hash) == KeyHash.EVIDENCE)
-          && evidence.getVersion(hash) > version) {
+      // The rare conditions come first, since the kinds of the entries are unpredictable.
+      boolean needsCheck =
+          (evidence.mayHaveChangedAfter(hash, currentRevision)
+                  && KeyHash.getKind(hash) == KeyHash.EVIDENCE)
+              || (checksDefinitions && KeyHash.getKind(hash) != KeyHash.EVIDENCE);
+      if (needsCheck && evidence.getVersion(hash) > version) {
         return hash;
       }
     }

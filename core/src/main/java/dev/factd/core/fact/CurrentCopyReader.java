@@ -20,8 +20,6 @@ public final class CurrentCopyReader {
     void visitKey(int index, int shard, long hash, @Nullable FactRecord record);
   }
 
-  private static final int MAX_PREFETCHED_ENTRY_COUNT = 8;
-
   private final EvidenceTable evidence;
   private final ShardMap shardMap;
   private final IntFunction<@Nullable FactStore> storeFinder;
@@ -35,8 +33,6 @@ public final class CurrentCopyReader {
   private final @Nullable FactStore[] stores;
   private final long[] sweptRevisions;
   private final @Nullable FactRecord[] records;
-
-  private final long[] entryHashes;
 
   /** {@code storeFinder} returns the local store of a shard, or null. */
   public CurrentCopyReader(
@@ -56,14 +52,14 @@ public final class CurrentCopyReader {
     stores = new FactStore[chunkSize];
     sweptRevisions = new long[chunkSize];
     records = new FactRecord[chunkSize];
-    entryHashes = new long[chunkSize * MAX_PREFETCHED_ENTRY_COUNT];
   }
 
   public void readCopies(Visitor visitor) {
     for (int start = 0; start < keys.size(); start += hashes.length) {
       int count = Math.min(hashes.length, keys.size() - start);
       prefetchRecords(start, count);
-      prefetchVersions(readRecords(count));
+      readRecords(count);
+      prefetchVersions(count);
       visitRecords(start, count, visitor);
     }
   }
@@ -80,31 +76,23 @@ public final class CurrentCopyReader {
     batch.prefetch();
   }
 
-  /** Returns the number of closure entries that it put in {@link #entryHashes}. */
-  private int readRecords(int count) {
-    int entryCount = 0;
+  private void readRecords(int count) {
     for (int index = 0; index < count; index++) {
       FactStore store = stores[index];
-      FactRecord record = null;
+      records[index] = null;
       if (store != null) {
         sweptRevisions[index] = store.getSweptRevision();
-        record = store.findCopy(hashes[index], encodedKeys[index]);
-      }
-      records[index] = record;
-      if (record != null) {
-        Closure closure = record.getListedClosure();
-        int endEntry = Math.min(closure.getEntryCount(), MAX_PREFETCHED_ENTRY_COUNT);
-        for (int entry = 0; entry < endEntry; entry++) {
-          entryHashes[entryCount++] = closure.getHash(entry);
-        }
+        records[index] = store.findCopy(hashes[index], encodedKeys[index]);
       }
     }
-    return entryCount;
   }
 
-  private void prefetchVersions(int entryCount) {
-    for (int index = 0; index < entryCount; index++) {
-      evidence.prefetchVersion(entryHashes[index]);
+  private void prefetchVersions(int count) {
+    for (int index = 0; index < count; index++) {
+      FactRecord record = records[index];
+      if (record != null) {
+        record.prefetchVersions(evidence);
+      }
     }
   }
 

@@ -200,7 +200,7 @@ public final class FactStore {
 
   /** Starts to load what {@link #isCurrent} reads for these records into the cache. */
   public void prefetchVersions(List<FactRecord> records) {
-    records.forEach(record -> record.getListedClosure().prefetchVersions(evidence));
+    records.forEach(record -> record.prefetchVersions(evidence));
   }
 
   /** Only for a record that reflects every sweep whose tombstones are dropped. */

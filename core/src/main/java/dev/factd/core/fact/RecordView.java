@@ -290,13 +290,24 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
         });
   }
 
+  /** Returns a revision that every change of the closure exceeds. */
+  private long getUniqueRevision() {
+    return hasFlag(UNIQUE_REVISION_FLAG) ? validatedRevision : 0;
+  }
+
+  /** Starts to load what {@link #findChangedEntry} reads into the cache. */
+  public final void prefetchVersions(EvidenceTable evidence) {
+    getListedClosure().prefetchVersions(evidence, getUniqueRevision());
+  }
+
   /** Returns the hash of an entry that has a newer version, or 0. Segments are not searched. */
   public final long findChangedEntry(EvidenceTable evidence) {
     // Every entry was current at validatedRevision.
     boolean checksDefinitions =
         !hasFlag(UNIQUE_REVISION_FLAG)
             || evidence.getNewestDefinitionRevision() > validatedRevision;
-    long changedHash = getListedClosure().findChangedEntry(evidence, checksDefinitions);
+    long changedHash =
+        getListedClosure().findChangedEntry(evidence, checksDefinitions, getUniqueRevision());
     return changedHash != 0 || !checksDefinitions
         ? changedHash
         : findImpliedEntry((entryHash, used) -> evidence.getVersion(entryHash) > used);

@@ -8,7 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** Estimates what a storm, a recovery or a split adds to a shard. */
+/** Estimates what a storm, a recovery or a split adds to one replica. Runs on the node loop. */
 final class MemoryForecast {
   private static final int COMMIT_SAMPLE_SIZE = 32;
   private static final int SPLIT_SAMPLE_SIZE = 256;
@@ -18,13 +18,43 @@ final class MemoryForecast {
   private static final int STALE_FACT_BYTES = 120;
   private static final long MIN_8_BYTE_VARINT = 1L << 49;
 
-  private MemoryForecast() {}
+  private static final int MIN_SAMPLE_LIFETIME_COUNT = 10;
+
+  private MemorySize epochGrowth = MemorySize.ZERO;
+  // For the split to childShardCount shards.
+  private double childShare;
+  private int childShardCount;
+  // The state of the store at the last sample, and the calls of refresh since.
+  private long sampledVersion = -1;
+  private int sampledFactCount;
+  private int sampleAge;
+
+  /** Call for each report. A shard is sampled again only after it has changed. */
+  void refresh(FactStore store) {
+    long version = store.getOutbox().getLastVersion();
+    int factCount = store.getTable().getSize();
+    boolean hasChanged = version != sampledVersion || factCount != sampledFactCount;
+    boolean hasChangedMuch =
+        Math.abs(version - sampledVersion) + Math.abs(factCount - sampledFactCount) > factCount / 8;
+    if ((++sampleAge >= MIN_SAMPLE_LIFETIME_COUNT && hasChanged) || hasChangedMuch) {
+      sampledVersion = version;
+      sampledFactCount = factCount;
+      sampleAge = 0;
+      epochGrowth = estimateEpochGrowth(store);
+      childShardCount = 0;
+    }
+  }
+
+  /** See {@link #estimateEpochGrowth}. */
+  MemorySize getEpochGrowth() {
+    return epochGrowth;
+  }
 
   /**
    * Returns what the commits grow by after the first recovery or restore. It raises versions,
    * revisions and terms to the microseconds since 1970, whose encoding has 8 bytes.
    */
-  static MemorySize estimateEpochGrowth(FactStore store) {
+  private static MemorySize estimateEpochGrowth(FactStore store) {
     List<FactRecord> sample = sampleFacts(store, COMMIT_SAMPLE_SIZE);
     long sampleBytes =
         sample.stream()
@@ -49,21 +79,25 @@ final class MemoryForecast {
    * Returns the memory of a replica of the last shard of {@code map}, whose parent is {@code
    * store}. Tags can put any share of the facts in the child, and it gets all segments.
    */
-  static MemorySize estimateChild(FactStore store, MemorySize parentSize, ShardMap map) {
+  MemorySize estimateChild(FactStore store, MemorySize parentSize, ShardMap map) {
+    if (childShardCount != map.shardCount()) {
+      childShardCount = map.shardCount();
+      childShare = sampleChildShare(store, map);
+    }
+    MemorySize segmentSize = store.getSegments().getTable().getMemorySize();
+    return parentSize.minus(segmentSize).getIncrease().multipliedBy(childShare).plus(segmentSize);
+  }
+
+  private static double sampleChildShare(FactStore store, ShardMap map) {
     long sampleBytes = 0;
     long childBytes = 0;
     for (FactRecord record : sampleFacts(store, SPLIT_SAMPLE_SIZE)) {
-      sampleBytes += record.getBytes().length;
+      sampleBytes += record.getLength();
       if (map.getShard(record.getKey().toByteArray()) == map.shardCount() - 1) {
-        childBytes += record.getBytes().length;
+        childBytes += record.getLength();
       }
     }
-    MemorySize segmentSize = store.getSegments().getTable().getMemorySize();
-    return parentSize
-        .minus(segmentSize)
-        .getIncrease()
-        .multipliedBy((double) childBytes / Math.max(1, sampleBytes))
-        .plus(segmentSize);
+    return (double) childBytes / Math.max(1, sampleBytes);
   }
 
   /** The table is in hash order, so its first page is a random sample. */

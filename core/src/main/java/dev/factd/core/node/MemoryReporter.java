@@ -13,6 +13,8 @@ import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.MemoryReport;
 import dev.factd.protocol.ShardMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Set;
 
@@ -31,6 +33,7 @@ final class MemoryReporter {
 
   final MemoryReports reports = new MemoryReports();
   final MemoryAdmission admission = new MemoryAdmission();
+  private final Int2ObjectMap<MemoryForecast> forecasts = new Int2ObjectOpenHashMap<>();
   private final Member member;
   private final Environment environment;
   private final FailureDetector failureDetector;
@@ -79,7 +82,8 @@ final class MemoryReporter {
       MemorySize shardSize = reports.getShardSize(shard);
       if (replica != null && store != null) {
         expectedSize = expectedSize.plus(store.estimateFirstCommits());
-        epochSize = epochSize.plus(MemoryForecast.estimateEpochGrowth(store));
+        getForecast(shard).refresh(store);
+        epochSize = epochSize.plus(getForecast(shard).getEpochGrowth());
         stormSize =
             stormSize.plus(
                 MemoryForecast.estimateStorm(store)
@@ -107,6 +111,10 @@ final class MemoryReporter {
     return report.build();
   }
 
+  private MemoryForecast getForecast(int shard) {
+    return forecasts.computeIfAbsent(shard, _ -> new MemoryForecast());
+  }
+
   private static long computeEpochBytes(MemorySize size, MemoryLimit limit) {
     return Math.max(
         0,
@@ -125,7 +133,9 @@ final class MemoryReporter {
     int child = map.shardCount();
     if (child < ShardMap.MAX_SHARD_COUNT && map.getParent(child) == shard) {
       addShardSize(
-          report, child, MemoryForecast.estimateChild(store, size, map.withShardCount(child + 1)));
+          report,
+          child,
+          getForecast(shard).estimateChild(store, size, map.withShardCount(child + 1)));
     }
   }
 

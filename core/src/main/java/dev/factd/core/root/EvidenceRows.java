@@ -30,6 +30,8 @@ final class EvidenceRows {
   // The functions that have an unfinished rollout.
   final Set<String> rolloutFunctions = new TreeSet<>();
 
+  ChangeFilter evidenceChanges = new ChangeFilter();
+
   // The deadlines of the evidence records that expire.
   final LongTable deadlines = new LongTable(0);
 
@@ -59,6 +61,7 @@ final class EvidenceRows {
     copy.records[KeyHash.FACT] = records[KeyHash.FACT];
     copy.records[KeyHash.FUNCTION] = records[KeyHash.FUNCTION];
     copy.deployments.putAll(deployments);
+    copy.evidenceChanges = evidenceChanges;
     copy.newestTombstoneRevision = newestTombstoneRevision;
     copy.newestDefinitionRevision = newestDefinitionRevision;
     copy.systemRecords = systemRecords;
@@ -90,6 +93,7 @@ final class EvidenceRows {
     if (KeyHash.getKind(hash) != KeyHash.EVIDENCE) {
       newestDefinitionRevision = Math.max(newestDefinitionRevision, record.version());
     } else {
+      evidenceChanges.recordChange(hash, record.version());
       systemRecords.indexRecord(record);
     }
     records[KeyHash.getKind(hash)].put(hash, encoded);

@@ -115,6 +115,11 @@ public final class EvidenceTable {
     return rows.rolloutFunctions;
   }
 
+  /** If not, no {@link #getVersion version} of the evidence key exceeds {@code knownRevision}. */
+  public boolean mayHaveChangedAfter(long evidenceHash, long knownRevision) {
+    return rows.evidenceChanges.getMaxVersion(evidenceHash) > knownRevision;
+  }
+
   /** See {@link dev.factd.core.table.LongTable#prefetch}. */
   public void prefetchVersion(long hash) {
     rows.versions[KeyHash.getKind(hash)].prefetch(hash);

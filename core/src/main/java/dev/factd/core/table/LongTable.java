@@ -57,12 +57,14 @@ public final class LongTable {
   private volatile Partition[] partitions;
   private int[] partitionSizes;
   private int size;
+  private volatile long memoryBytes;
   // Until the first put. The tables of fact and function versions are often empty.
   private volatile boolean isEmpty = true;
 
   public LongTable(int expectedSize) {
     partitions = allocatePartitions(expectedSize);
     partitionSizes = new int[partitions.length];
+    memoryBytes = sumMemoryBytes(partitions);
   }
 
   /** Exact on the writer thread, otherwise recent. */
@@ -71,7 +73,11 @@ public final class LongTable {
   }
 
   public long getMemoryBytes() {
-    return Arrays.stream(partitions).mapToLong(array -> array.memory.byteSize()).sum();
+    return memoryBytes;
+  }
+
+  private static long sumMemoryBytes(Partition[] arrays) {
+    return Arrays.stream(arrays).mapToLong(array -> array.memory.byteSize()).sum();
   }
 
   /** Returns 0 if {@code hash} is absent. */
@@ -253,6 +259,7 @@ public final class LongTable {
       }
     }
     partitions = arrays;
+    memoryBytes = sumMemoryBytes(arrays);
   }
 
   private static Partition[] allocatePartitions(int expectedSize) {

@@ -3,6 +3,7 @@ package dev.factd.core.table;
 import static dev.factd.core.table.NativeMemory.ALL;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -13,9 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +82,9 @@ final class RecordHeap {
 
   // Oldest first, so that no choice depends on addresses.
   private final List<Allocation> allocations = new ArrayList<>();
-  private final TreeMap<Long, Allocation> allocationsByAddress = new TreeMap<>();
+  // Sorted by address.
+  private final LongArrayList addresses = new LongArrayList();
+  private final List<Allocation> allocationsByAddress = new ArrayList<>();
   private final List<Page> emptyPages = new ArrayList<>();
   private final SizeClass[] sizeClasses = new SizeClass[MAX_CELL_BYTES / 8 + 1];
   private final IntArrayList freeLargeIndexes = new IntArrayList();
@@ -265,7 +266,13 @@ final class RecordHeap {
   }
 
   private Allocation getAllocation(long handle) {
-    return Objects.requireNonNull(allocationsByAddress.floorEntry(getAddress(handle))).getValue();
+    return allocationsByAddress.get(findFloorIndex(getAddress(handle)));
+  }
+
+  /** Returns the index of the last allocation that starts at or before {@code address}, or -1. */
+  private int findFloorIndex(long address) {
+    int index = Arrays.binarySearch(addresses.elements(), 0, addresses.size(), address);
+    return index >= 0 ? index : ~index - 1;
   }
 
   /** Whether an evacuation would release memory. Each size class needs one incomplete page. */
@@ -322,7 +329,9 @@ final class RecordHeap {
   private void releaseIfEmpty(Allocation allocation) {
     if (allocation.liveBytes == 0) {
       allocations.remove(allocation);
-      allocationsByAddress.remove(allocation.memory.address());
+      int index = findFloorIndex(allocation.memory.address());
+      addresses.removeLong(index);
+      allocationsByAddress.remove(index);
       pageCount -= allocation.pages.length;
       evacuatingCount--;
       NativeMemory.releaseMemory(allocation.memory);
@@ -365,7 +374,9 @@ final class RecordHeap {
       Allocation allocation =
           new Allocation(Math.clamp(pageCount / (2 * slackDivisor), 1, MAX_PAGES_PER_ALLOCATION));
       allocations.add(allocation);
-      allocationsByAddress.put(allocation.memory.address(), allocation);
+      int index = findFloorIndex(allocation.memory.address()) + 1;
+      addresses.add(index, allocation.memory.address());
+      allocationsByAddress.add(index, allocation);
       Collections.addAll(emptyPages, allocation.pages);
       pageCount += allocation.pages.length;
     }

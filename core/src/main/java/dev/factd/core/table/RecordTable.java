@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 public final class RecordTable {
+  private static final int COMPACTION_PAGE_SIZE = 1024;
 
   private final LongTable handles;
   private final RecordHeap heap = new RecordHeap();
@@ -74,15 +75,21 @@ public final class RecordTable {
     if (!heap.isEvacuating() && heap.isFragmented()) {
       heap.startEvacuation();
     }
-    if (heap.isEvacuating()) {
-      LongList page = new LongArrayList();
-      compactionCursor = collectPage(compactionCursor, count, page);
+    LongList page = new LongArrayList();
+    for (int remaining = count;
+        remaining > 0 && heap.isEvacuating();
+        remaining -= COMPACTION_PAGE_SIZE) {
+      page.clear();
+      compactionCursor =
+          collectPage(compactionCursor, Math.min(remaining, COMPACTION_PAGE_SIZE), page);
+      page.removeIf((long hash) -> !heap.needsRelocation(handles.get(hash)));
+      prefetchAll(page);
       for (int index = 0; index < page.size(); index++) {
-        long handle = handles.get(page.getLong(index));
-        if (heap.needsRelocation(handle)) {
-          byte[] record = heap.load(handle);
-          free(handles.put(page.getLong(index), heap.store(record, 0, record.length)));
-        }
+        byte[] record = heap.load(handles.get(page.getLong(index)));
+        free(handles.put(page.getLong(index), heap.store(record, 0, record.length)));
+      }
+      if (compactionCursor == 0) {
+        return;
       }
     }
   }
