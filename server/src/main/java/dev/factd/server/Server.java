@@ -19,6 +19,7 @@ import dev.factd.server.config.ServerOptions;
 import dev.factd.server.grpc.BackupService;
 import dev.factd.server.grpc.ClientDelay;
 import dev.factd.server.grpc.ConnectionLimiter;
+import dev.factd.server.grpc.GatewayService;
 import dev.factd.server.grpc.GrpcServer;
 import dev.factd.server.grpc.RelayInterceptor;
 import dev.factd.server.http.HttpConfig;
@@ -207,6 +208,7 @@ final class Server {
   private void startClientInterfaces(
       Node node, EventLoops loops, DataDirectory directory, PeerTransport transport)
       throws IOException, GeneralSecurityException {
+    GatewayService gatewayService = new GatewayService(node);
     new GrpcServer(
             getBindAddress(ownNode.getClientAddress()),
             loops,
@@ -220,6 +222,7 @@ final class Server {
                 credentials == null ? null : credentials.getCaFile(),
                 nodeId -> droppedNodeIds.contains(nodeId)),
             credentials == null ? null : credentials.createGrpcContext(),
+            gatewayService,
             new BackupService(node, directory.getScratchDirectory()))
         .start();
     if (options.httpPort != null) {
@@ -230,7 +233,7 @@ final class Server {
               ownNode.getClientAddress(),
               directory.getPath(),
               credentials);
-      new HttpGateway(config, node, node::getTermHistory).start();
+      new HttpGateway(config, node, node::getTermHistory, gatewayService).start();
     }
   }
 

@@ -167,8 +167,11 @@ final class HttpApiTest {
     try (Stream<String> lines = openNotices()) {
       Map<Integer, Long> lastVersions = readNotices(lines, factCount);
       sendJson(409, "POST", "/v1/acknowledgements/audit", "{'shard':0,'version':1000000}");
+      sendJsonTo(1, 409, "POST", "/v1/acknowledgements/audit", "{'shard':0,'version':1000000}");
       for (Map.Entry<Integer, Long> entry : lastVersions.entrySet()) {
-        sendJson(
+        // As behind a load balancer, two of the three shards go to nodes without the stream.
+        sendJsonTo(
+            entry.getKey(),
             202,
             "POST",
             "/v1/acknowledgements/audit",
@@ -213,6 +216,7 @@ final class HttpApiTest {
     "403, Origin, https://example.com",
     "403, Origin, null",
     "403, Sec-Fetch-Site, cross-site",
+    "403, Sec-Fetch-Site, same-origin",
     "415, Content-Type, text/plain",
     "415, Content-Encoding, gzip",
     "400, If-Match, 5",
@@ -227,6 +231,25 @@ final class HttpApiTest {
     assertThat(response.statusCode()).isEqualTo(statusCode);
     assertThat(response.headers().firstValue("Access-Control-Allow-Origin")).isEmpty();
     sendJson(404, "GET", "/v1/evidence/forged", "");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "200, /, cross-site, navigate",
+    "403, /, cross-site, no-cors",
+    "403, /status.js, same-site, no-cors",
+    "403, /v1/cluster, cross-site, navigate",
+    "200, /v1/cluster, same-origin, cors"
+  })
+  void servesABrowserOnlyTheStatusPageAndItsReads(
+      int statusCode, String path, String site, String mode) throws Exception {
+    var request =
+        cluster
+            .createRequest(0, "GET", path, "")
+            .header("Sec-Fetch-Site", site)
+            .header("Sec-Fetch-Mode", mode);
+
+    assertThat(cluster.sendRequest(request).statusCode()).isEqualTo(statusCode);
   }
 
   @ParameterizedTest
@@ -332,8 +355,14 @@ final class HttpApiTest {
 
   private static JsonNode sendJson(int expectedStatusCode, String method, String path, String body)
       throws Exception {
+    return sendJsonTo(0, expectedStatusCode, method, path, body);
+  }
+
+  private static JsonNode sendJsonTo(
+      int nodeId, int expectedStatusCode, String method, String path, String body)
+      throws Exception {
     HttpResponse<String> response =
-        cluster.sendRequest(cluster.createRequest(0, method, path, body.replace('\'', '"')));
+        cluster.sendRequest(cluster.createRequest(nodeId, method, path, body.replace('\'', '"')));
     assertThat(response.statusCode()).as(response::body).isEqualTo(expectedStatusCode);
     return new JsonMapper().readTree(response.body());
   }

@@ -83,6 +83,9 @@ final class SecureClusterTest {
                   "ListFacts",
                   "WaitForRepairs",
                   "ScanEvidence",
+                  "GetRollout",
+                  "ListFunctions",
+                  "ListWorkers",
                   "GetTopology",
                   "GetNodeStatus"),
           "writer", List.of("Write", "StreamWrites", "Define"),
@@ -184,6 +187,7 @@ final class SecureClusterTest {
     "POST, /v1/acknowledgements/a, subscriber",
     "GET, /v1/topology, reader",
     "GET, /v1/status, reader",
+    "GET, /v1/cluster, reader",
     "GET, /metrics, reader"
   })
   void checksTheRoleOfEveryRoute(String method, String path, String requiredRole) throws Exception {

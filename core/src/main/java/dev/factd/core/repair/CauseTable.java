@@ -1,13 +1,19 @@
 package dev.factd.core.repair;
 
+import com.google.common.collect.Comparators;
+import dev.factd.core.api.RequestException;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.root.ClosureHolds;
+import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
+import dev.factd.protocol.LeaderStatus;
+import dev.factd.protocol.Storm;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -30,6 +36,9 @@ final class CauseTable {
   private static final int TASKS_PER_CAUSE = 8;
 
   private static final int MIN_CAUSE_LIMIT = 16;
+
+  private static final int MIN_STORM_FACT_COUNT = 10;
+  private static final int MAX_STORM_COUNT = 5;
 
   private final LeaderTerm term;
   private final LongSupplier taskShare;
@@ -169,6 +178,35 @@ final class CauseTable {
         removeLinks(cause, _ -> true);
       }
     }
+  }
+
+  void fillStatus(LeaderStatus.Builder status) {
+    if (usedCauseCount > 0) {
+      causes.values().stream()
+          .filter(cause -> cause.taskCount >= MIN_STORM_FACT_COUNT)
+          .collect(
+              Comparators.greatest(
+                  MAX_STORM_COUNT, Comparator.comparingInt((Cause cause) -> cause.taskCount)))
+          .forEach(cause -> status.addStorms(describeStorm(cause)));
+    }
+  }
+
+  private Storm describeStorm(Cause cause) {
+    Storm.Builder storm =
+        Storm.newBuilder()
+            .setStaleCount(cause.taskCount)
+            .setRevision(cause.version)
+            .setAgeMs(
+                TimeUnit.NANOSECONDS.toMillis(term.loop().getNanoTime() - cause.changedNanos));
+    try {
+      RootRecord row = isKey(cause.keyHash) ? term.evidence().getRecord(cause.keyHash) : null;
+      if (row != null) {
+        storm.setKindValue(KeyHash.getKind(cause.keyHash)).setKeyBytes(row.key());
+      }
+    } catch (RequestException _) {
+      // The node is loading a snapshot of the evidence, so it lacks the key.
+    }
+    return storm.build();
   }
 
   /** Describes the keys whose repairs are making progress. */

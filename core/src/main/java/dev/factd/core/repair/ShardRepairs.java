@@ -464,6 +464,7 @@ public final class ShardRepairs {
             waits.countTasksWithUndefinedInput()
                 + backlog.getRows().countRowsWithFlag(StatusRows.INPUT_UNDEFINED));
     commits.fillStatus(status);
+    causes.fillStatus(status);
     starvedTasks.fillStatus(status);
     results.fillStatus(status);
     describer.addFunctions(status, workers.getFunctions(), term.loop().getNanoTime());

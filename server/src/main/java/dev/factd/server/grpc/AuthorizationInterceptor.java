@@ -3,6 +3,7 @@ package dev.factd.server.grpc;
 import static java.util.Map.entry;
 
 import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.GatewayGrpc;
 import dev.factd.protocol.Headers;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
@@ -50,6 +51,8 @@ final class AuthorizationInterceptor implements ServerInterceptor {
           mapMethod(FactdGrpc.getUnsubscribeMethod(), Role.SUBSCRIBER),
           mapMethod(FactdGrpc.getCreateRequestIdMethod(), Role.SUBSCRIBER),
           mapMethod(FactdGrpc.getConsumeMethod(), Role.SUBSCRIBER),
+          mapMethod(GatewayGrpc.getAcknowledgeEventMethod(), Role.SUBSCRIBER),
+          mapMethod(GatewayGrpc.getGetNodeOverviewMethod(), Role.READER),
           mapMethod(ServerReflectionGrpc.getServerReflectionInfoMethod(), Role.READER));
 
   private final Authorizer authorizer;

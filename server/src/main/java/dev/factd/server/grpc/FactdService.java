@@ -55,6 +55,8 @@ import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.protocol.WriteResponses;
 import dev.factd.server.runtime.ConnectionLoop;
+import dev.factd.server.security.AuthorizedNode;
+import dev.factd.server.security.Authorizer;
 import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -77,36 +79,44 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   @Override
   public void write(WriteRequest request, StreamObserver<WriteResponse> observer) {
     pinConnection();
-    sendResult(node.write(request, getCancellation()), observer);
+    sendResult(getAuthorizedNode().write(request, getCancellation()), observer);
   }
 
   @Override
   public void get(GetRequest request, StreamObserver<GetResponse> observer) {
     pinConnection();
-    sendReadResult(node.getEvidence(request), observer);
+    sendReadResult(getAuthorizedNode().getEvidence(request), observer);
   }
 
   @Override
   public void define(DefineRequest request, StreamObserver<DefineResponse> observer) {
-    sendResult(node.define(request, getCancellation()), observer);
+    sendResult(getAuthorizedNode().define(request, getCancellation()), observer);
   }
 
   @Override
   public void lookup(LookupRequest request, StreamObserver<LookupResponse> observer) {
     sendReadResult(
-        LookupCollector.lookupAll(
-            node, request, pinConnection().getThreadLoop(), getCancellation(), unaryBudget),
+        getAuthorizedNode()
+            .lookupAll(
+                request,
+                () ->
+                    LookupCollector.lookupAll(
+                        node,
+                        request,
+                        pinConnection().getThreadLoop(),
+                        getCancellation(),
+                        unaryBudget)),
         observer);
   }
 
   @Override
   public void explain(ExplainRequest request, StreamObserver<ExplainResponse> observer) {
-    sendReadResult(node.explain(request), observer);
+    sendReadResult(getAuthorizedNode().explain(request), observer);
   }
 
   @Override
   public void listFacts(ListFactsRequest request, StreamObserver<ListFactsResponse> observer) {
-    sendReadResult(node.listFacts(request), observer);
+    sendReadResult(getAuthorizedNode().listFacts(request), observer);
   }
 
   @Override
@@ -117,7 +127,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
 
   @Override
   public void getRollout(GetRolloutRequest request, StreamObserver<Rollout> observer) {
-    sendReadResult(node.getRollout(request), observer);
+    sendReadResult(getAuthorizedNode().getRollout(request), observer);
   }
 
   @Override
@@ -134,24 +144,24 @@ final class FactdService extends FactdGrpc.FactdImplBase {
 
   @Override
   public void scanFacts(ScanFactsRequest request, StreamObserver<ScanFactsResponse> observer) {
-    sendReadResult(node.scanFacts(request), observer);
+    sendReadResult(getAuthorizedNode().scanFacts(request), observer);
   }
 
   @Override
   public void scanEvidence(
       ScanEvidenceRequest request, StreamObserver<ScanEvidenceResponse> observer) {
-    sendReadResult(node.scanEvidence(request), observer);
+    sendReadResult(getAuthorizedNode().scanEvidence(request), observer);
   }
 
   @Override
   public void subscribe(SubscribeRequest request, StreamObserver<SubscribeResponse> observer) {
-    sendResult(node.subscribe(request), observer);
+    sendResult(getAuthorizedNode().subscribe(request), observer);
   }
 
   @Override
   public void unsubscribe(
       UnsubscribeRequest request, StreamObserver<UnsubscribeResponse> observer) {
-    sendResult(node.unsubscribe(request), observer);
+    sendResult(getAuthorizedNode().unsubscribe(request), observer);
   }
 
   @Override
@@ -163,17 +173,17 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   @Override
   public void initCluster(
       InitClusterRequest request, StreamObserver<InitClusterResponse> observer) {
-    sendResult(node.initCluster(request), observer);
+    sendResult(getAuthorizedNode().initCluster(request), observer);
   }
 
   @Override
   public void trustDisks(TrustDisksRequest request, StreamObserver<TrustDisksResponse> observer) {
-    sendResult(node.trustDisks(request), observer);
+    sendResult(getAuthorizedNode().trustDisks(request), observer);
   }
 
   @Override
   public void changeMembership(ChangeMembershipRequest request, StreamObserver<Topology> observer) {
-    sendResult(node.changeMembership(request), observer);
+    sendResult(getAuthorizedNode().changeMembership(request), observer);
   }
 
   @Override
@@ -188,6 +198,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
 
   @Override
   public StreamObserver<WriteRequests> streamWrites(StreamObserver<WriteResponses> observer) {
+    Authorizer.Grant grant = AuthorizationInterceptor.GRANT.get();
     Cancellation cancellation = getCancellation();
     return new ResponseStream<>(
             observer,
@@ -202,11 +213,17 @@ final class FactdService extends FactdGrpc.FactdImplBase {
                 WriteResponses.getDefaultInstance(),
                 sink ->
                     new StatelessSession<>(
-                        requests -> submitWrites(requests, cancellation, sink))));
+                        requests ->
+                            submitWrites(
+                                new AuthorizedNode(node, grant.getCaller()),
+                                requests,
+                                cancellation,
+                                sink))));
   }
 
   @Override
   public StreamObserver<LookupRequest> streamLookups(StreamObserver<LookupResponse> observer) {
+    AuthorizedNode authorizedNode = getAuthorizedNode();
     Cancellation cancellation = getCancellation();
     var stream =
         new ResponseStream<>(
@@ -219,7 +236,9 @@ final class FactdService extends FactdGrpc.FactdImplBase {
         answerProbes(
             LookupRequest::getIsProbe,
             LookupResponse.getDefaultInstance(),
-            _ -> new StatelessSession<>(request -> submitLookup(request, cancellation, stream))));
+            _ ->
+                new StatelessSession<>(
+                    request -> submitLookup(authorizedNode, request, cancellation, stream))));
   }
 
   @Override
@@ -228,7 +247,9 @@ final class FactdService extends FactdGrpc.FactdImplBase {
         .markAsPaced()
         .open(
             answerProbes(
-                WorkRequest::getIsProbe, WorkResponse.getDefaultInstance(), node::openWorkSession));
+                WorkRequest::getIsProbe,
+                WorkResponse.getDefaultInstance(),
+                getAuthorizedNode()::openWorkSession));
   }
 
   @Override
@@ -240,7 +261,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
             answerProbes(
                 ConsumeRequest::getIsProbe,
                 ConsumeResponse.getDefaultInstance(),
-                node::openConsumeSession));
+                getAuthorizedNode()::openConsumeSession));
   }
 
   /** Returns a factory whose sessions get only the requests that are no probes. */
@@ -267,7 +288,10 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   }
 
   private void submitWrites(
-      WriteRequests requests, Cancellation streamCancellation, Session.Sink<WriteResponses> sink) {
+      AuthorizedNode authorizedNode,
+      WriteRequests requests,
+      Cancellation streamCancellation,
+      Session.Sink<WriteResponses> sink) {
     long deadlineNanos =
         System.nanoTime()
             + TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(requests.getTimeoutMs()));
@@ -278,7 +302,8 @@ final class FactdService extends FactdGrpc.FactdImplBase {
     for (WriteRequest request : requests.getRequestsList()) {
       long sequence = request.getId().getSequence();
       var _ =
-          node.write(request, cancellation)
+          authorizedNode
+              .write(request, cancellation)
               .whenComplete(
                   (response, failure) -> {
                     WriteResponse.Builder result =
@@ -294,7 +319,10 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   }
 
   private void submitLookup(
-      LookupRequest request, Cancellation cancellation, ResponseStream<?, LookupResponse> stream) {
+      AuthorizedNode authorizedNode,
+      LookupRequest request,
+      Cancellation cancellation,
+      ResponseStream<?, LookupResponse> stream) {
     if (request.getKeysCount() > Limits.MAX_BATCH_COUNT) {
       stream.fail(LookupCollector.createKeyCountError(request));
     } else if (request.getIsConsistent()) {
@@ -303,7 +331,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
               ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
               "is_consistent needs a single response; call Lookup, not StreamLookups"));
     } else {
-      node.lookup(
+      authorizedNode.lookup(
           request,
           ConnectionLoop.getCurrent().getThreadLoop(),
           cancellation,
@@ -354,6 +382,10 @@ final class FactdService extends FactdGrpc.FactdImplBase {
               }
             },
             ConnectionLoop.getCurrent());
+  }
+
+  private AuthorizedNode getAuthorizedNode() {
+    return new AuthorizedNode(node, AuthorizationInterceptor.GRANT.get().getCaller());
   }
 
   /** gRPC cancels a call's context at its deadline, and when the call or its connection ends. */

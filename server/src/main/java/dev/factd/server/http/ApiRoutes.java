@@ -95,7 +95,7 @@ final class ApiRoutes {
 
   private void getEvidence(HttpCall call) throws IOException {
     GetRequest request = GetRequest.newBuilder().addKeys(call.getKey()).build();
-    EvidenceRecord record = node.getEvidence(request).join().getRecords(0);
+    EvidenceRecord record = call.authorize(node).getEvidence(request).join().getRecords(0);
     call.sendJson(record.getVersion() == 0 ? 404 : 200, record);
   }
 
@@ -126,7 +126,7 @@ final class ApiRoutes {
   }
 
   private void submitWrite(HttpCall call, WriteRequest.Builder request) throws IOException {
-    WriteResponse response = node.write(request.build()).join();
+    WriteResponse response = call.authorize(node).write(request.build(), Cancellation.NONE).join();
     Map<String, Object> object = ProtoJson.toObject(response);
     object.remove("sequence");
     if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED) {
@@ -142,19 +142,25 @@ final class ApiRoutes {
   }
 
   private void getBatch(HttpCall call) throws IOException {
-    sendResult(call, node.getEvidence(call.mergeBody(GetRequest.newBuilder()).build()));
+    sendResult(
+        call, call.authorize(node).getEvidence(call.mergeBody(GetRequest.newBuilder()).build()));
   }
 
   private void scanEvidence(HttpCall call) throws IOException {
     sendResult(
-        call, node.scanEvidence(call.mergeParameters(ScanEvidenceRequest.newBuilder()).build()));
+        call,
+        call.authorize(node)
+            .scanEvidence(call.mergeParameters(ScanEvidenceRequest.newBuilder()).build()));
   }
 
   private void scanFacts(HttpCall call) throws IOException {
     if (!call.hasParameter("shard")) {
       throw HttpException.createInvalidArgument("the query parameter 'shard' is required");
     }
-    sendResult(call, node.scanFacts(call.mergeParameters(ScanFactsRequest.newBuilder()).build()));
+    sendResult(
+        call,
+        call.authorize(node)
+            .scanFacts(call.mergeParameters(ScanFactsRequest.newBuilder()).build()));
   }
 
   private void defineFact(HttpCall call) throws IOException {
@@ -170,7 +176,8 @@ final class ApiRoutes {
   }
 
   private void submitDefinitions(HttpCall call, DefineRequest.Builder request) throws IOException {
-    DefineResponse response = node.define(request.build()).join();
+    DefineResponse response =
+        call.authorize(node).define(request.build(), Cancellation.NONE).join();
     call.sendJson(response.getConflictingKeysCount() == 0 ? 200 : 409, response);
   }
 
@@ -194,25 +201,32 @@ final class ApiRoutes {
     return CompletableFuture.completedFuture(request.build())
         .thenComposeAsync(
             built ->
-                LookupCollector.lookupAll(node, built, lookupLoop, cancellation, responseBudget),
+                call.authorize(node)
+                    .lookupAll(
+                        built,
+                        () ->
+                            LookupCollector.lookupAll(
+                                node, built, lookupLoop, cancellation, responseBudget)),
             lookupLoop)
         .join();
   }
 
   private void explainFact(HttpCall call) throws IOException {
     ExplainResponse response =
-        node.explain(ExplainRequest.newBuilder().setKey(call.getKey()).build()).join();
+        call.authorize(node)
+            .explain(ExplainRequest.newBuilder().setKey(call.getKey()).build())
+            .join();
     call.sendJson(response.getStatus() == FactStatus.FACT_STATUS_NOT_FOUND ? 404 : 200, response);
   }
 
   private void subscribe(HttpCall call) throws IOException {
     SubscribeRequest.Builder request = SubscribeRequest.newBuilder().setName(call.getKey());
-    sendResult(call, node.subscribe(call.mergeParameters(request).build()));
+    sendResult(call, call.authorize(node).subscribe(call.mergeParameters(request).build()));
   }
 
   private void unsubscribe(HttpCall call) throws IOException {
     UnsubscribeRequest.Builder request = UnsubscribeRequest.newBuilder().setName(call.getKey());
-    sendResult(call, node.unsubscribe(call.mergeParameters(request).build()));
+    sendResult(call, call.authorize(node).unsubscribe(call.mergeParameters(request).build()));
   }
 
   private static void sendResult(HttpCall call, CompletableFuture<? extends Message> result)

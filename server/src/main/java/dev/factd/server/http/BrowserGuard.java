@@ -4,14 +4,21 @@ import com.google.common.net.InetAddresses;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 
-/** Refuses requests that a web page made. The port serves no page, so each has another origin. */
+/** Refuses requests that a web page made, except the reads of the status page. */
 final class BrowserGuard {
   private BrowserGuard() {}
 
   /** A browser sends Origin with scripts' requests and forms, and Sec-Fetch-Site with the rest. */
-  static void checkOrigin(HttpHeaders headers) {
+  static void checkOrigin(HttpExchange exchange) {
+    HttpHeaders headers = exchange.getRequestHeaders();
     String site = headers.get("Sec-Fetch-Site");
-    if (headers.contains("Origin") || (site != null && !site.equals("none"))) {
+    // An alert may link to the page, which has no data of its own and cannot be framed.
+    boolean isLinkToPage =
+        exchange.getRawPath().equals(StatusPageRoutes.PAGE_PATH)
+            && "navigate".equals(headers.get("Sec-Fetch-Mode"));
+    boolean isPageRead =
+        exchange.getMethod().equals("GET") && ("same-origin".equals(site) || isLinkToPage);
+    if (!isPageRead && (headers.contains("Origin") || (site != null && !site.equals("none")))) {
       throw new HttpException(403, "PERMISSION_DENIED", "requests from web pages are refused");
     }
   }

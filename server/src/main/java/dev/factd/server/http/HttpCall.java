@@ -3,9 +3,11 @@ package dev.factd.server.http;
 import com.google.common.base.Splitter;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
 import dev.factd.server.grpc.ResponseBudget;
+import dev.factd.server.security.AuthorizedNode;
 import dev.factd.server.security.Authorizer;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.io.Writer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** An authorized request and its response. The request's thread owns it. */
 final class HttpCall implements AutoCloseable {
@@ -84,6 +87,14 @@ final class HttpCall implements AutoCloseable {
 
   Authorizer.Grant getGrant() {
     return grant;
+  }
+
+  AuthorizedNode authorize(NodeApi node) {
+    return new AuthorizedNode(node, grant.getCaller());
+  }
+
+  @Nullable String getAuthorization() {
+    return exchange.getRequestHeaders().get("Authorization");
   }
 
   /** Returns the key or name at the end of the path. */

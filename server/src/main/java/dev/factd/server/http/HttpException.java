@@ -23,7 +23,12 @@ final class HttpException extends RuntimeException {
   }
 
   HttpException(ErrorCode code, String message) {
-    this(toStatusCode(code), ProtoJson.formatEnum(code.getValueDescriptor()), message);
+    this(
+        toStatusCode(code),
+        code == ErrorCode.ERROR_CODE_ACCESS_DENIED
+            ? "PERMISSION_DENIED"
+            : ProtoJson.formatEnum(code.getValueDescriptor()),
+        message);
   }
 
   static HttpException createInvalidArgument(String message) {

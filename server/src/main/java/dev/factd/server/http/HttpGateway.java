@@ -6,6 +6,8 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.core.root.TermHistory;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.server.grpc.ConnectionLimiter;
+import dev.factd.server.grpc.GatewayClient;
+import dev.factd.server.grpc.GatewayService;
 import dev.factd.server.grpc.HistoryRequirement;
 import dev.factd.server.grpc.ResponseBudget;
 import dev.factd.server.security.AccessDeniedException;
@@ -16,6 +18,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -48,6 +51,10 @@ public final class HttpGateway {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
 
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
+  private final EventLoopGroup ioLoops =
+      new MultiThreadIoEventLoopGroup(
+          IO_THREAD_COUNT, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+  private final GatewayService service;
   private final HttpConfig config;
   private final NodeApi node;
   private final Supplier<TermHistory> history;
@@ -56,22 +63,35 @@ public final class HttpGateway {
   private final ResponseBudget responseBudget = new ResponseBudget();
   private final Semaphore bodyBudget = new Semaphore(8 * HttpCall.MAX_BODY_BYTES);
 
-  public HttpGateway(HttpConfig config, NodeApi node, Supplier<TermHistory> history) {
-    this(config, node, history, WRITE_TIMEOUT);
+  public HttpGateway(
+      HttpConfig config, NodeApi node, Supplier<TermHistory> history, GatewayService service) {
+    this(config, node, history, service, WRITE_TIMEOUT);
   }
 
   /** {@code writeTimeout} limits how long a client may leave one chunk of a response unread. */
   HttpGateway(
-      HttpConfig config, NodeApi node, Supplier<TermHistory> history, Duration writeTimeout) {
+      HttpConfig config,
+      NodeApi node,
+      Supplier<TermHistory> history,
+      GatewayService service,
+      Duration writeTimeout) {
     this.writeTimeout = writeTimeout;
     this.node = node;
     this.history = history;
     this.config = config;
+    this.service = service;
+    NodeCredentials credentials = config.credentials();
+    GatewayClient members =
+        new GatewayClient(
+            node, credentials == null ? null : credentials.getCaFile(), ioLoops.next());
+    NoticeRoutes notices = new NoticeRoutes(config, node, members);
+    service.setLocalStreams(notices::acknowledgeLocally);
     routes =
         Stream.of(
                 new ApiRoutes(node, responseBudget).getRoutes(),
                 new InspectionRoutes(node).getRoutes(),
-                new NoticeRoutes(config, node).getRoutes(),
+                notices.getRoutes(),
+                new StatusPageRoutes(service, members).getRoutes(),
                 new MonitoringRoutes(config, node).getRoutes())
             .flatMap(List::stream)
             .toList();
@@ -83,11 +103,7 @@ public final class HttpGateway {
     SSLContext tlsContext = credentials == null ? null : credentials.createHttpContext();
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(
-                new MultiThreadIoEventLoopGroup(
-                    IO_THREAD_COUNT,
-                    new DefaultThreadFactory("http", true),
-                    NioIoHandler.newFactory()))
+            .group(ioLoops)
             .channel(NioServerSocketChannel.class)
             .handler(new ConnectionLimiter(DESCRIPTOR_DIVISOR))
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
@@ -107,6 +123,7 @@ public final class HttpGateway {
           "cannot listen for HTTP on " + config.bindAddress() + ": " + binding.cause().getMessage(),
           binding.cause());
     }
+    service.getSampler().startSampling(node, ioLoops);
   }
 
   private void acceptConnection(Channel channel, @Nullable SSLContext tlsContext) {
@@ -158,7 +175,7 @@ public final class HttpGateway {
   }
 
   private void dispatchRequest(HttpExchange exchange) throws IOException, AccessDeniedException {
-    BrowserGuard.checkOrigin(exchange.getRequestHeaders());
+    BrowserGuard.checkOrigin(exchange);
     NodeCredentials credentials = config.credentials();
     if (credentials == null) {
       BrowserGuard.checkHost(exchange.getRequestHeaders(), config.allowedHosts());

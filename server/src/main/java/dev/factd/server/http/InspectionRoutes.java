@@ -62,7 +62,8 @@ final class InspectionRoutes {
   }
 
   private void listFacts(HttpCall call, ListFactsRequest.Builder request) throws IOException {
-    call.sendJson(200, node.listFacts(call.mergeParameters(request).build()).join());
+    call.sendJson(
+        200, call.authorize(node).listFacts(call.mergeParameters(request).build()).join());
   }
 
   private void waitForRepairs(HttpCall call) throws IOException {
@@ -74,6 +75,6 @@ final class InspectionRoutes {
 
   private void getRollout(HttpCall call) throws IOException {
     GetRolloutRequest request = GetRolloutRequest.newBuilder().setFunction(call.getKey()).build();
-    call.sendJson(200, node.getRollout(request).join());
+    call.sendJson(200, call.authorize(node).getRollout(request).join());
   }
 }

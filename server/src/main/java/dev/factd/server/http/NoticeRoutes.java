@@ -6,10 +6,13 @@ import dev.factd.client.NoticeConsumer;
 import dev.factd.core.api.NodeApi;
 import dev.factd.protocol.Acknowledgement;
 import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.EventAcknowledgement;
+import dev.factd.protocol.EventAcknowledgementResponse;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ShardInfo;
 import dev.factd.server.grpc.Errors;
+import dev.factd.server.grpc.GatewayClient;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
 import dev.factd.server.security.NodeCredentials;
@@ -62,10 +65,12 @@ final class NoticeRoutes {
 
   private final HttpConfig config;
   private final NodeApi node;
+  private final GatewayClient members;
   private final Semaphore streamPermits = new Semaphore(MAX_STREAM_COUNT);
   private final Map<HttpCall, OpenStream> streams = new ConcurrentHashMap<>();
 
-  NoticeRoutes(HttpConfig config, NodeApi node) {
+  NoticeRoutes(HttpConfig config, NodeApi node, GatewayClient members) {
+    this.members = members;
     this.config = config;
     this.node = node;
   }
@@ -77,6 +82,7 @@ final class NoticeRoutes {
   }
 
   private void streamNotices(HttpCall call) throws IOException {
+    call.getGrant().getCaller().checkSubscription(call.getKey());
     SubscriptionIds ids =
         SubscriptionIds.parseEventId(call.getExchange().getRequestHeaders().get("Last-Event-ID"));
     if (!streamPermits.tryAcquire()) {
@@ -186,23 +192,62 @@ final class NoticeRoutes {
     if (version <= 0) {
       throw HttpException.createInvalidArgument("body.version must be an event's last_version");
     }
-    List<OpenStream> senders =
-        streams.values().stream()
-            .filter(stream -> stream.subscription().equals(call.getKey()))
-            .filter(stream -> stream.sentVersions().getOrDefault(shard, 0L) >= version)
-            .toList();
-    if (senders.isEmpty()) {
+    call.getGrant().getCaller().checkSubscription(call.getKey());
+    EventAcknowledgement request =
+        EventAcknowledgement.newBuilder()
+            .setSubscription(call.getKey())
+            .setAcknowledgement(acknowledgement)
+            .build();
+    if (!acknowledgeLocally(request) && !acknowledgeRemotely(request, call)) {
       throw new HttpException(
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
           String.format(
               Locale.ROOT,
-              "no open stream of subscription '%s' on this node has sent version %d of shard %d",
+              "no open stream of subscription '%s' has sent version %d of shard %d",
               call.getKey(),
               version,
               shard));
     }
-    senders.forEach(stream -> stream.consumer().join().acknowledge(shard, version));
     call.sendJson(202, Map.of());
+  }
+
+  /** Returns whether a stream of this node has sent the version. It does not block. */
+  boolean acknowledgeLocally(EventAcknowledgement request) {
+    int shard = request.getAcknowledgement().getShard();
+    long version = request.getAcknowledgement().getVersion();
+    List<OpenStream> senders =
+        streams.values().stream()
+            .filter(stream -> stream.subscription().equals(request.getSubscription()))
+            .filter(
+                stream -> version > 0 && stream.sentVersions().getOrDefault(shard, 0L) >= version)
+            .toList();
+    senders.forEach(stream -> stream.consumer().join().acknowledge(shard, version));
+    return !senders.isEmpty();
+  }
+
+  /**
+   * Behind a load balancer, any node may have the stream. A node that does not answer fails the
+   * call only if no other accepts it.
+   */
+  private boolean acknowledgeRemotely(EventAcknowledgement request, HttpCall call) {
+    CompletableFuture<Void> acceptance = new CompletableFuture<>();
+    CompletableFuture<?>[] answers =
+        members
+            .<EventAcknowledgementResponse>callMembers(
+                call.getAuthorization(),
+                () ->
+                    CompletableFuture.completedFuture(
+                        EventAcknowledgementResponse.getDefaultInstance()),
+                (stub, observer) -> stub.acknowledgeEvent(request, observer))
+            .values()
+            .stream()
+            .map(
+                answer ->
+                    answer.thenApply(
+                        response -> response.getIsAccepted() && acceptance.complete(null)))
+            .toArray(CompletableFuture[]::new);
+    CompletableFuture.anyOf(acceptance, CompletableFuture.allOf(answers)).join();
+    return acceptance.isDone();
   }
 
   private ClientOptions createClientOptions(HttpCall call) {
@@ -212,9 +257,8 @@ final class NoticeRoutes {
     if (credentials == null) {
       return options;
     }
-    String authorization = call.getExchange().getRequestHeaders().get("Authorization");
     return options
         .withCaFile(credentials.getCaFile())
-        .withToken(Authorizer.parseToken(authorization));
+        .withToken(Authorizer.parseToken(call.getAuthorization()));
   }
 }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One method of one resource.
  *
- * @param path if it ends with a slash, the rest of a request's path is a key or a name
+ * @param path if it ends with a slash and is not the root, the rest of a request's path is a key or
+ *     a name
  * @param role null if the route needs no token
  * @param parameterNames the query parameters that it accepts
  * @param hasBody whether the handler reads the body. By default, that of a PUT or a POST does.
@@ -46,6 +47,8 @@ record Route(
   }
 
   boolean matchesPath(String requestPath) {
-    return path.endsWith("/") ? requestPath.startsWith(path) : requestPath.equals(path);
+    return (path.length() > 1 && path.endsWith("/"))
+        ? requestPath.startsWith(path)
+        : requestPath.equals(path);
   }
 }

@@ -24,5 +24,9 @@ public interface Authorizer {
   interface Grant {
     /** Throws if the token has been revoked since. It costs one hash table lookup. */
     void checkNotRevoked() throws AccessDeniedException;
+
+    default Caller getCaller() {
+      return Caller.ANONYMOUS;
+    }
   }
 }

@@ -1,28 +1,19 @@
 package dev.factd.server.security;
 
 import static dev.factd.raft.storage.DurableFiles.PRIVATE_MODE;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Splitter;
-import com.google.common.io.BaseEncoding;
 import dev.factd.protocol.NodeInfo;
-import dev.factd.raft.storage.DurableFiles;
 import dev.factd.server.config.NodeInfoConverter;
 import dev.factd.server.runtime.DataDirectory;
 import dev.factd.transport.Addresses;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -43,8 +34,6 @@ import picocli.CommandLine.Spec;
 public final class GenerateCredentialsCommand implements Callable<Integer> {
   private static final String CA_KEY_FILE = "ca.key";
   private static final String PUBLIC_MODE = "rw-r--r--";
-
-  private static final int TOKEN_BYTES = 32;
 
   @Spec private CommandSpec spec;
 
@@ -116,15 +105,12 @@ public final class GenerateCredentialsCommand implements Callable<Integer> {
         writeNodeIdentity(authority, node);
       }
     }
-    createMissingTokens();
-    String tokenHashes = hashTokens();
+    new TokenFiles(getFiles()).publishTokens();
     String trustedCertificates = Files.readString(directory.resolve(NodeCredentials.CA_FILE));
-    for (Path nodeDirectory : listFiles("node-*")) {
-      if (Files.exists(nodeDirectory.resolve(NodeCredentials.IDENTITY_FILE))) {
-        writeFile(nodeDirectory.resolve(NodeCredentials.CA_FILE), trustedCertificates, PUBLIC_MODE);
-        writeFile(
-            nodeDirectory.resolve(NodeCredentials.TOKEN_HASH_FILE), tokenHashes, PRIVATE_MODE);
-      }
+    for (Path nodeDirectory : getFiles().listNodeDirectories()) {
+      getFiles()
+          .writeFile(
+              nodeDirectory.resolve(NodeCredentials.CA_FILE), trustedCertificates, PUBLIC_MODE);
     }
   }
 
@@ -138,8 +124,9 @@ public final class GenerateCredentialsCommand implements Callable<Integer> {
           Pem.parsePrivateKey(Files.readString(keyFile)));
     }
     CertificateAuthority authority = CertificateAuthority.create();
-    writeFile(keyFile, Pem.formatPrivateKey(authority.key()), PRIVATE_MODE);
-    writeFile(certificateFile, Pem.formatCertificate(authority.certificate()), PUBLIC_MODE);
+    getFiles().writeFile(keyFile, Pem.formatPrivateKey(authority.key()), PRIVATE_MODE);
+    getFiles()
+        .writeFile(certificateFile, Pem.formatCertificate(authority.certificate()), PUBLIC_MODE);
     return authority;
   }
 
@@ -151,58 +138,11 @@ public final class GenerateCredentialsCommand implements Callable<Integer> {
     hosts.addAll(List.of("localhost", "127.0.0.1"));
     Path nodeDirectory = directory.resolve("node-" + node.getId());
     createMissingDirectory(nodeDirectory);
-    writeFile(
-        nodeDirectory.resolve(NodeCredentials.IDENTITY_FILE),
-        authority.issueNodeIdentity(node.getId(), hosts, Duration.ofDays(validityDays)),
-        PRIVATE_MODE);
-  }
-
-  private void createMissingTokens() throws IOException {
-    for (Role role : Role.values()) {
-      Path file = directory.resolve(role.getName() + ".token");
-      if (!Files.exists(file)) {
-        byte[] secret = new byte[TOKEN_BYTES];
-        new SecureRandom().nextBytes(secret);
-        writeFile(
-            file,
-            "factd_" + BaseEncoding.base64Url().omitPadding().encode(secret) + "\n",
+    getFiles()
+        .writeFile(
+            nodeDirectory.resolve(NodeCredentials.IDENTITY_FILE),
+            authority.issueNodeIdentity(node.getId(), hosts, Duration.ofDays(validityDays)),
             PRIVATE_MODE);
-      }
-    }
-  }
-
-  /** A file named {@code ROLE.token} or {@code ROLE-LABEL.token} holds a token of that role. */
-  private String hashTokens() throws IOException {
-    StringBuilder text = new StringBuilder();
-    Map<String, Path> filesByToken = new HashMap<>();
-    for (Path file : listFiles("*.token")) {
-      Optional<Role> role =
-          Role.findByName(
-              Splitter.onPattern("[-.]").splitToList(file.getFileName().toString()).getFirst());
-      String token = Files.readString(file).strip();
-      if (role.isEmpty()) {
-        throw new IOException(file + " is not named ROLE.token or ROLE-LABEL.token");
-      }
-      if (!token.matches("\\p{Graph}{32,}")) {
-        throw new IOException(file + " must hold one token of at least 32 ASCII characters");
-      }
-      // A node gives a token one role, so a copy would change the role of the original.
-      Path original = filesByToken.put(token, file);
-      if (original != null) {
-        throw new IOException(
-            original + " and " + file + " hold the same token; each needs its own");
-      }
-      text.append(TokenTable.formatLine(role.get(), token));
-    }
-    return text.toString();
-  }
-
-  private List<Path> listFiles(String glob) throws IOException {
-    List<Path> files = new ArrayList<>();
-    try (DirectoryStream<Path> stream = Files.newDirectoryStream(directory, glob)) {
-      stream.forEach(files::add);
-    }
-    return files.stream().sorted().toList();
   }
 
   /** An existing directory keeps its mode. */
@@ -212,12 +152,7 @@ public final class GenerateCredentialsCommand implements Callable<Integer> {
     }
   }
 
-  /** The replacement is atomic, since a node may be reading. */
-  private void writeFile(Path file, String text, String mode) throws IOException {
-    if (Files.exists(file) && Files.readString(file).equals(text)) {
-      return;
-    }
-    DurableFiles.replaceFile(file, text.getBytes(UTF_8), mode);
-    spec.commandLine().getOut().println("Wrote " + file);
+  private CredentialsDirectory getFiles() {
+    return new CredentialsDirectory(directory, spec.commandLine().getOut());
   }
 }

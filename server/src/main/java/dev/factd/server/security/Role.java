@@ -8,12 +8,17 @@ import java.util.Optional;
 public enum Role {
   READER,
   WRITER,
+  DEPLOYER,
   WORKER,
   SUBSCRIBER,
   ADMIN;
 
+  /** A deployer makes a writer's calls, and {@link Caller} checks each change in them. */
   boolean includes(Role required) {
-    return this == required || this == ADMIN || required == READER;
+    return this == required
+        || this == ADMIN
+        || required == READER
+        || (this == DEPLOYER && required == WRITER);
   }
 
   /** Returns the name that files and messages use. */

@@ -2,15 +2,20 @@ package dev.factd.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,34 +23,50 @@ import org.jspecify.annotations.Nullable;
  * reveals nothing about one. Thread-safe.
  */
 final class TokenTable implements Authorizer {
-  private static final Pattern LINE = Pattern.compile("(\\w+)\\s+(\\p{XDigit}{64})");
+  private static final Pattern LINE =
+      Pattern.compile("([\\w,]+)\\s+(\\p{XDigit}{64})(?:\\s+(\\S+))?");
+  private static final int UNNAMED_HASH_LENGTH = 8;
 
-  private volatile Map<String, Role> rolesByHash = Map.of();
+  private record Entry(Set<Role> roles, String name) {}
 
-  /** Returns the line of the token hash file that gives {@code role} to {@code token}. */
-  static String formatLine(Role role, String token) {
-    return role.getName() + " " + computeHash(token) + "\n";
+  private volatile Map<String, Entry> entriesByHash = Map.of();
+
+  /** Returns the line of the token hash file that gives {@code roles} to {@code token}. */
+  static String formatLine(Set<Role> roles, String token, String name) {
+    return "%s %s %s\n"
+        .formatted(
+            formatRoles(roles),
+            computeHash(token),
+            CharMatcher.inRange('!', '~').negate().replaceFrom(name, '_'));
   }
 
   /** Replaces all tokens with those of a token hash file. A malformed file changes nothing. */
   void loadHashes(String text) throws IOException {
-    Map<String, Role> parsed = new HashMap<>();
+    Map<String, Entry> parsed = new HashMap<>();
     List<String> lines = text.replace("\uFEFF", "").lines().map(String::strip).toList();
     for (int index = 0; index < lines.size(); index++) {
-      String line = lines.get(index).toLowerCase(Locale.ROOT);
+      String line = lines.get(index);
       if (line.isEmpty() || line.startsWith("#")) {
         continue;
       }
       Matcher matcher = LINE.matcher(line);
-      Optional<Role> role =
-          matcher.matches() ? Role.findByName(matcher.group(1)) : Optional.empty();
-      if (role.isEmpty()) {
+      Set<Role> roles = matcher.matches() ? parseRoles(matcher.group(1)) : Set.of();
+      if (roles.isEmpty()) {
         // The line is not quoted, because it may be a token.
-        throw new IOException("line " + (index + 1) + " is not of the form ROLE SHA256_HEX");
+        throw new IOException("line " + (index + 1) + " is not of the form ROLE SHA256_HEX NAME");
       }
-      parsed.put(matcher.group(2), role.get());
+      String hash = matcher.group(2).toLowerCase(Locale.ROOT);
+      String name = matcher.group(3);
+      if (name == null) {
+        // Release 0.5.0 wrote no names, and its writers could deploy.
+        name = formatRoles(roles) + "#" + hash.substring(0, UNNAMED_HASH_LENGTH);
+        if (roles.contains(Role.WRITER)) {
+          roles.add(Role.DEPLOYER);
+        }
+      }
+      parsed.put(hash, new Entry(roles, name));
     }
-    rolesByHash = parsed;
+    entriesByHash = parsed;
   }
 
   @Override
@@ -57,24 +78,74 @@ final class TokenTable implements Authorizer {
           false, "the request has no header 'authorization: Bearer TOKEN'");
     }
     String hash = computeHash(token);
-    checkRole(hash, required);
-    return () -> checkRole(hash, required);
+    findEntry(hash, required);
+    try {
+      return new TokenGrant(hash, required, Scope.parseToken(token));
+    } catch (IllegalArgumentException _) {
+      throw new AccessDeniedException(false, "the token has malformed or unknown limits");
+    }
   }
 
-  private void checkRole(String hash, Role required) throws AccessDeniedException {
-    Role role = rolesByHash.get(hash);
-    if (role == null) {
+  private Entry findEntry(String hash, Role required) throws AccessDeniedException {
+    Entry entry = entriesByHash.get(hash);
+    if (entry == null) {
       throw new AccessDeniedException(false, "the token is unknown or has been revoked");
     }
-    if (!role.includes(required)) {
-      throw new AccessDeniedException(
-          true,
-          "the call requires the role %s, but the token has the role %s"
-              .formatted(required.getName(), role.getName()));
+    for (Role role : entry.roles()) {
+      if (role.includes(required)) {
+        return entry;
+      }
     }
+    throw new AccessDeniedException(
+        true,
+        "the call requires the role %s, but the token has the role %s"
+            .formatted(required.getName(), formatRoles(entry.roles())));
+  }
+
+  /** Returns an empty set if a name is unknown. */
+  private static Set<Role> parseRoles(String names) {
+    Set<Role> roles = EnumSet.noneOf(Role.class);
+    for (String name : Splitter.on(',').split(names.toLowerCase(Locale.ROOT))) {
+      Optional<Role> role = Role.findByName(name);
+      if (role.isEmpty()) {
+        return Set.of();
+      }
+      roles.add(role.get());
+    }
+    return roles;
+  }
+
+  private static String formatRoles(Set<Role> roles) {
+    return roles.stream().map(Role::getName).collect(Collectors.joining(","));
   }
 
   private static String computeHash(String token) {
     return Hashing.sha256().hashString(token, UTF_8).toString();
+  }
+
+  private final class TokenGrant implements Grant {
+    private final String hash;
+    private final Role required;
+    private final Scope scope;
+
+    TokenGrant(String hash, Role required, Scope scope) {
+      this.hash = hash;
+      this.required = required;
+      this.scope = scope;
+    }
+
+    @Override
+    public void checkNotRevoked() throws AccessDeniedException {
+      findEntry(hash, required);
+    }
+
+    /** Has the token's present roles, so that an open stream loses a role with it. */
+    @Override
+    public Caller getCaller() {
+      Entry entry = entriesByHash.get(hash);
+      return entry == null
+          ? new Caller("revoked", Set.of(), scope)
+          : new Caller(entry.name(), entry.roles(), scope);
+    }
   }
 }

@@ -12,6 +12,7 @@ import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import dev.factd.server.grpc.GatewayService;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -58,7 +59,8 @@ final class HttpFramingTest {
     new HttpGateway(
             new HttpConfig(address, List.of(), "", directory, null),
             node,
-            () -> TermHistory.createWithoutTerms(7, 7))
+            () -> TermHistory.createWithoutTerms(7, 7),
+            new GatewayService(node))
         .start();
   }
 

@@ -13,6 +13,7 @@ import dev.factd.core.root.TermHistory;
 import dev.factd.launcher.PortReservation;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.GetResponse;
+import dev.factd.server.grpc.GatewayService;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -53,7 +54,13 @@ final class HttpResponseTest {
     InetSocketAddress address =
         new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getBasePort());
     HttpConfig config = new HttpConfig(address, List.of(), "", directory, null);
-    new HttpGateway(config, node, () -> TermHistory.createWithoutTerms(0, 0), writeTimeout).start();
+    new HttpGateway(
+            config,
+            node,
+            () -> TermHistory.createWithoutTerms(0, 0),
+            new GatewayService(node),
+            writeTimeout)
+        .start();
   }
 
   private HttpResponse<InputStream> sendGet() throws Exception {

@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.root.TermHistory;
 import dev.factd.launcher.PortReservation;
+import dev.factd.server.grpc.GatewayService;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -32,7 +33,8 @@ final class LivenessProbeTest {
       new HttpGateway(
               new HttpConfig(address, List.of(), endpoint, directory, null),
               node,
-              () -> TermHistory.createWithoutTerms(0, 0))
+              () -> TermHistory.createWithoutTerms(0, 0),
+              new GatewayService(node))
           .start();
 
       HttpResponse<String> response =

@@ -1,0 +1,85 @@
+package dev.factd.server.security;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Throwables;
+import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.ChangeKeys;
+import dev.factd.protocol.SystemKeys;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs administrative changes with their token's name, on the node that receives them. */
+final class AuditLog {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
+  private static final AtomicLong LAST_CALL_NUMBER = new AtomicLong();
+  private static final int MAX_TEXT_LENGTH = 4096;
+
+  private AuditLog() {}
+
+  /** Returns the changes of function versions, rollouts, hold policies and guards. */
+  static List<Change> findAdministrativeChanges(WriteRequest request) {
+    List<Change> changes = List.of();
+    for (Change change : request.getChangesList()) {
+      boolean isAdministrative =
+          switch (change.getChangeCase()) {
+            case SET_FUNCTION_VERSION, CHANGE_ROLLOUT, SET_HOLD_POLICY -> true;
+            case PUT, DELETE_EVIDENCE ->
+                ChangeKeys.getKey(change).startsWith(SystemKeys.GUARD_PREFIX);
+            case REDEFINE_FACT, INVALIDATE_FACT, DELETE_FACT, CHANGE_NOT_SET -> false;
+          };
+      if (isAdministrative) {
+        changes = changes.isEmpty() ? new ArrayList<>() : changes;
+        changes.add(change);
+      }
+    }
+    return changes;
+  }
+
+  /** The requests are logged first, because the node may fail before it learns the outcome. */
+  static <R> CompletableFuture<R> logCall(
+      Caller caller, List<? extends Message> requests, Supplier<CompletableFuture<R>> call) {
+    long number = LAST_CALL_NUMBER.incrementAndGet();
+    for (Message request : requests) {
+      LOG.info(
+          "Call {} of token {}: {} {}",
+          number,
+          caller.name,
+          request.getDescriptorForType().getName(),
+          sanitizeText(TextFormat.printer().emittingSingleLine(true).printToString(request)));
+    }
+    return call.get()
+        .whenComplete(
+            (response, failure) ->
+                LOG.info(
+                    "Call {} of token {} {}",
+                    number,
+                    caller.name,
+                    failure == null
+                        ? describeResponse(response)
+                        : "failed: "
+                            + sanitizeText(
+                                String.valueOf(Throwables.getRootCause(failure).getMessage()))));
+  }
+
+  private static String describeResponse(Object response) {
+    return response instanceof WriteResponse write
+        ? "ended with " + write.getOutcome() + " at revision " + write.getRevision()
+        : "succeeded";
+  }
+
+  /** A caller's text must not look like a further line of the log. */
+  private static String sanitizeText(String text) {
+    return CharMatcher.javaIsoControl()
+        .replaceFrom(Ascii.truncate(text.strip(), MAX_TEXT_LENGTH, "..."), '?');
+  }
+}

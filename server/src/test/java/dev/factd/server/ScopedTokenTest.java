@@ -1,0 +1,232 @@
+package dev.factd.server;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Throwables;
+import dev.factd.client.FactdClient;
+import dev.factd.client.FactdException;
+import dev.factd.client.LookupOptions;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.Definition;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.Put;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.server.security.AddTokenCommand;
+import dev.factd.worker.Worker;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+/** One process with TLS, and tokens that have limits. */
+@Timeout(120)
+final class ScopedTokenTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, 1);
+    cluster.enableSecurity();
+    for (String arguments :
+        List.of(
+            "writer-rates --prefix=rate/ --function=convert",
+            "deployer-quote --function=quote",
+            "worker-quote --function=quote",
+            "subscriber-kafka --prefix=quote/ --subscription=kafka/quotes")) {
+      String[] all = (arguments + " --directory=" + cluster.getCredential("")).split(" ");
+      assertThat(
+              new CommandLine(new AddTokenCommand())
+                  .setOut(new PrintWriter(Writer.nullWriter()))
+                  .execute(all))
+          .isZero();
+    }
+    cluster.startAllNodes();
+    try (FactdClient admin = connect("admin")) {
+      admin.putAll(Map.of("rate/EUR", copyFromUtf8("1"), "cost/1", copyFromUtf8("2")));
+      admin.define(createDefinition("margin/1", "margin"));
+      admin.subscribe("audit", "");
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void feedChangesOnlyItsPrefix() throws IOException {
+    try (FactdClient feed = connect("writer-rates")) {
+      feed.put("rate/EUR", copyFromUtf8("3"));
+      feed.put("factd/guard/rate/", copyFromUtf8("a load"));
+      feed.delete("factd/guard/rate/");
+      feed.define(createDefinition("rate/inverse", "convert"));
+      feed.writeStaged(createWrite("rate/EUR"));
+
+      assertDenied(
+          () -> feed.putAll(Map.of("rate/USD", copyFromUtf8("1"), "cost/1", copyFromUtf8("1"))));
+      assertDenied(() -> feed.put("factd/guard/r", copyFromUtf8("a wider prefix")));
+      assertDenied(() -> feed.setHoldPolicy("", Duration.ZERO));
+      assertDenied(() -> feed.deleteFact("margin/1"));
+      assertDenied(() -> feed.define(createDefinition("quote/1", "convert")));
+      assertDenied(() -> feed.redefine(createDefinition("rate/inverse", "quote")));
+      assertDenied(() -> feed.setFunctionVersion("convert", 99));
+      assertThatThrownBy(() -> feed.writeStaged(createWrite("cost/1")))
+          .hasMessageContaining("token's prefixes");
+      assertThat(feed.get("rate/USD").getVersion()).isZero();
+    }
+  }
+
+  @Test
+  void feedReadsOnlyItsPrefix() throws IOException {
+    try (FactdClient feed = connect("writer-rates")) {
+      var denied = feed.async().lookup("margin/1");
+      var permitted = feed.async().lookup("rate/none");
+
+      assertDenied(denied::join);
+      assertThat(permitted.join().getStatus()).isEqualTo(FactStatus.FACT_STATUS_NOT_FOUND);
+      assertDenied(() -> feed.lookupConsistent(List.of("margin/1"), LookupOptions.DEFAULT));
+      assertDenied(() -> feed.get("cost/1"));
+      assertDenied(() -> feed.explain("margin/1"));
+      assertDenied(() -> feed.listFactsPage(ListFactsRequest.getDefaultInstance()));
+      assertThat(feed.scanEvidence(""))
+          .toIterable()
+          .map(EvidenceRecord::getKey)
+          .containsExactly("rate/EUR");
+      assertThat(feed.scanDefinitions(""))
+          .toIterable()
+          .map(Definition::getKey)
+          .doesNotContain("margin/1");
+    }
+  }
+
+  @Test
+  void onlyADeployerChangesAVersionAndTheLogNamesIt() throws IOException {
+    try (FactdClient deployer = connect("deployer-quote");
+        FactdClient writer = connect("writer")) {
+      long revision = deployer.setFunctionVersion("quote", 2).getRevision();
+
+      assertDenied(() -> deployer.setFunctionVersion("margin", 2));
+      assertDenied(() -> deployer.put("rate/EUR", copyFromUtf8("1")));
+      assertDenied(() -> deployer.define(createDefinition("quote/1", "quote")));
+      assertDenied(() -> deployer.writeStaged(createWrite("rate/EUR")));
+      assertDenied(() -> writer.setFunctionVersion("quote\nforged", 99));
+      TestCluster.createWait()
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.readLog(0))
+                      .containsPattern(
+                          "token deployer-quote: Change set_function_version \\{ function: \"quote\" version: 2")
+                      .contains(
+                          "token deployer-quote ended with WRITE_OUTCOME_APPLIED at revision "
+                              + revision)
+                      .contains(
+                          "token writer failed: a change of a function's version requires the role deployer")
+                      .doesNotContain("\nforged", "factd_"));
+    }
+  }
+
+  @Test
+  void subscriberUsesOnlyItsSubscription() throws IOException {
+    try (FactdClient subscriber = connect("subscriber-kafka")) {
+      assertDenied(() -> subscriber.subscribe("kafka/quotes", ""));
+      assertDenied(() -> subscriber.unsubscribe("audit"));
+      assertDenied(() -> subscriber.consume("audit", _ -> {}).getTermination().join());
+      subscriber.subscribe("kafka/quotes", "quote/");
+      subscriber.unsubscribe("kafka/quotes");
+
+      TestCluster.createWait()
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.readLog(0))
+                      .contains(
+                          "token subscriber-kafka: UnsubscribeRequest name: \"kafka/quotes\""));
+    }
+  }
+
+  @Test
+  void workerOffersOnlyItsFunctions() throws IOException {
+    try (Worker worker =
+        Worker.builder(cluster.createClientOptions().withToken(cluster.readToken("worker-quote")))
+            .register("margin", _ -> copyFromUtf8("0"))
+            .start()) {
+      assertDenied(worker.getTermination()::join);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          200 | writer-rates     | PUT    | /v1/evidence/rate/EUR      | 1
+          403 | writer-rates     | PUT    | /v1/evidence/cost/1        | 1
+          403 | writer-rates     | GET    | /v1/evidence/cost/1        |
+          403 | writer-rates     | GET    | /v1/facts/margin/1         |
+          403 | writer-rates     | DELETE | /v1/facts/margin/1         |
+          403 | writer-rates     | PUT    | /v1/facts/margin/2         | {"function":"convert"}
+          403 | writer-rates     | GET    | /v1/explain/margin/1       |
+          403 | writer-rates     | GET    | /v1/list                   |
+          403 | writer-rates     | GET    | /v1/dependents/rate/EUR    |
+          403 | writer-rates     | POST   | /v1/get                    | {"keys":["cost/1"]}
+          403 | writer-rates     | POST   | /v1/lookup                 | {"keys":["margin/1"]}
+          403 | writer           | POST   | /v1/write                  | {"changes":[{"change_rollout":{"function":"a","version":2}}]}
+          403 | subscriber-kafka | DELETE | /v1/subscriptions/audit    |
+          403 | subscriber-kafka | GET    | /v1/notices/audit          |
+          403 | subscriber-kafka | POST   | /v1/acknowledgements/audit | {"version":1}
+          """)
+  void httpHasTheSameLimits(int statusCode, String token, String method, String path, String body)
+      throws Exception {
+    var response =
+        cluster.sendRequest(
+            cluster
+                .createRequest(0, method, path, body == null ? "" : body)
+                .header("Authorization", "Bearer " + cluster.readToken(token)));
+
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(statusCode);
+  }
+
+  private static void assertDenied(ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .extracting(Throwables::getCausalChain)
+        .satisfies(
+            causes ->
+                assertThat(causes)
+                    .anyMatch(
+                        cause ->
+                            cause instanceof FactdException error
+                                && error.getCode() == ErrorCode.ERROR_CODE_ACCESS_DENIED));
+  }
+
+  private static WriteRequest createWrite(String key) {
+    return WriteRequest.newBuilder()
+        .addChanges(
+            Change.newBuilder().setPut(Put.newBuilder().setKey(key).setValue(copyFromUtf8("4"))))
+        .build();
+  }
+
+  private static Definition createDefinition(String key, String function) {
+    return Definition.newBuilder().setKey(key).setFunction(function).build();
+  }
+
+  private static FactdClient connect(String tokenName) throws IOException {
+    return FactdClient.connect(
+        cluster.createClientOptions().withToken(cluster.readToken(tokenName)));
+  }
+}
