@@ -2,6 +2,7 @@ package dev.factd.core.log;
 
 import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.CoalescedTask;
+import dev.factd.core.api.Pacer;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.RecordBuffer;
@@ -44,11 +45,13 @@ public final class LeaderLog {
 
   private static final int MAX_ENTRIES_IN_FLIGHT = 2;
 
-  // An entry costs three fsyncs and a dozen thread wake-ups, far more than a commit. So
-  // entries keep these distances, by whether anybody waits for them. See journal/batching.md.
+  // An entry costs three fsyncs, far more than a commit. So once the pacer's credit is spent,
+  // entries keep these distances, by whether anybody waits for them. See journal/pacing.md.
   private static final long AWAITED_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long BACKLOG_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final long REFILL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private record Callback(Runnable onApplied, Runnable onLeaderStop) {}
 
@@ -63,6 +66,7 @@ public final class LeaderLog {
   private final FactStore store;
   private final Consumer<byte[]> appender;
   private final Listener listener;
+  private final Pacer pacer;
   private final CoalescedTask flush;
   private final CoalescedTask flushTimer;
   private final CoalescedTask awaitedFlushTimer;
@@ -74,7 +78,6 @@ public final class LeaderLog {
   private long bytesInFlight;
 
   private long ordinal;
-  private long flushedNanos;
 
   /** {@code appender} appends an entry to the shard's replicated log in {@code term}. */
   public LeaderLog(
@@ -95,7 +98,7 @@ public final class LeaderLog {
     this.flush = new CoalescedTask(loop, this::flushEntry);
     this.awaitedFlushTimer = new CoalescedTask(loop, this::queueFlush);
     this.flushTimer = new CoalescedTask(loop, this::queueFlush);
-    this.flushedNanos = loop.getNanoTime() - ENTRY_INTERVAL_NANOS;
+    this.pacer = new Pacer(REFILL_NANOS);
   }
 
   /** Returns the fact as it will be once everything written so far has applied. */
@@ -282,9 +285,8 @@ public final class LeaderLog {
     long intervalNanos =
         listener.hasBacklog() ? BACKLOG_ENTRY_INTERVAL_NANOS : ENTRY_INTERVAL_NANOS;
     long delayNanos =
-        flushedNanos
-            + (openBatch.isAwaited ? AWAITED_ENTRY_INTERVAL_NANOS : intervalNanos)
-            - loop.getNanoTime();
+        pacer.getDelayNanos(
+            openBatch.isAwaited ? AWAITED_ENTRY_INTERVAL_NANOS : intervalNanos, loop.getNanoTime());
     if (delayNanos <= 0) {
       flush.queueRun();
     } else {
@@ -300,7 +302,7 @@ public final class LeaderLog {
     notices.drainTo(entry);
     entry.markUnconfirmed(notices.getNextVersion() - 1 - store.getOutbox().getLastVersion());
     byte[] payload = entry.takeBytes();
-    flushedNanos = loop.getNanoTime();
+    pacer.recordFlush(loop.getNanoTime());
     openBatch.byteCount = payload.length;
     bytesInFlight += payload.length;
     batchesInFlight.add(openBatch);

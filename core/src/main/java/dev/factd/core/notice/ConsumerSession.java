@@ -1,5 +1,6 @@
 package dev.factd.core.notice;
 
+import dev.factd.core.api.Pacer;
 import dev.factd.core.api.Session;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ConsumerHello;
@@ -8,9 +9,13 @@ import dev.factd.protocol.SubscriptionIdentity;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** One consumer's stream to this node. Instances are compared by identity. */
 public final class ConsumerSession {
+  private static final long REFILL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  final Pacer pacer = new Pacer(REFILL_NANOS);
   final ConsumerHello hello;
   final Session.Sink<ConsumeResponse> sink;
 

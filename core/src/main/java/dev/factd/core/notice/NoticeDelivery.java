@@ -31,8 +31,8 @@ import java.util.function.LongSupplier;
  * the shard loop. See journal/notice-delivery.md.
  */
 public final class NoticeDelivery {
-  // The notices of a node's shards then share one message, and one acknowledgement.
-  private static final long MIN_SEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  // Under load, the notices of a node's shards then share one message, and one acknowledgement.
+  private static final long MIN_SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final long MAX_WINDOW_BYTES = 4 << 20;
   private static final long TOTAL_WINDOW_BYTES = 32 << 20;
@@ -239,7 +239,7 @@ public final class NoticeDelivery {
                 writer,
                 lastVersion,
                 NoticeBatcher.BATCH_BYTES,
-                Math.max(MIN_SEND_DELAY_NANOS, 2 * flushIntervalNanos.getAsLong()),
+                Math.max(MIN_SEND_INTERVAL_NANOS, 2 * flushIntervalNanos.getAsLong()),
                 loop.getNanoTime());
         // A feed that lags may have decoded its batches.
         int cost = hasSent || hasDecodedBatch ? SEND_COST : 1;

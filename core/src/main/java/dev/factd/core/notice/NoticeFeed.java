@@ -145,7 +145,7 @@ final class NoticeFeed {
       ByteWriter writer,
       long lastVersion,
       int maxBytes,
-      long maxDelayNanos,
+      long intervalNanos,
       long now) {
     for (int readBytes = 0; readBytes < maxBytes && sentVersion < lastVersion; ) {
       StoredBatch stored = batchAfter.apply(sentVersion);
@@ -177,7 +177,7 @@ final class NoticeFeed {
               writer.takeBytes());
       unacknowledged.add(new SentBatch(sentVersion, response.getSerializedSize()));
       unacknowledgedBytes += response.getSerializedSize();
-      consumer.sink.sendEncodedResponse(response, maxDelayNanos);
+      consumer.sink.sendEncodedResponse(response, consumer.pacer.reserveFlush(intervalNanos, now));
     }
     writer.clear();
     return hasNotices;
