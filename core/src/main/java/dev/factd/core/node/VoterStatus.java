@@ -25,6 +25,8 @@ final class VoterStatus {
   private final IntPredicate hasCaughtUp;
   private final IntPredicate isSilent;
   private boolean hasServed;
+  private ClusterLayout checkedLayout = ClusterLayout.getDefaultInstance();
+  private long checkedChangeCount;
   private long lastServingNanos;
   private long earliestConfirmationNanos;
 
@@ -43,6 +45,7 @@ final class VoterStatus {
   }
 
   /** Call it on each tick in which the node passes barriers. */
+  @SuppressWarnings("ReferenceEquality") // A comparison would cost as much as the check.
   void update(ClusterLayout layout, long nowNanos) {
     if (!hasServed || nowNanos - lastServingNanos > MAX_ABSENCE_NANOS) {
       earliestConfirmationNanos = nowNanos + (hasServed ? OLD_HEARTBEAT_NANOS : 0);
@@ -50,6 +53,14 @@ final class VoterStatus {
     }
     hasServed = true;
     lastServingNanos = nowNanos;
+    // A replica that has caught up stays so until another layout closes it.
+    if (isConfirmed
+        && layout == checkedLayout
+        && directory.getChangeCount() == checkedChangeCount) {
+      return;
+    }
+    checkedLayout = layout;
+    checkedChangeCount = directory.getChangeCount();
     isConfirmed = nowNanos - earliestConfirmationNanos >= 0 && isVoterInEveryGroup(layout);
   }
 

@@ -45,6 +45,7 @@ public final class LeaderDirectory {
   private final Map<Integer, Leader> leaders = new ConcurrentHashMap<>();
   private final Map<Integer, Peer> peers = new HashMap<>();
   private final List<IntConsumer> listeners = new ArrayList<>();
+  private long changeCount;
 
   public LeaderDirectory(EventLoop loop) {
     this.loop = loop;
@@ -61,6 +62,11 @@ public final class LeaderDirectory {
   /** {@code listener} gets the id of each group that has a new leader or term. */
   public void addListener(IntConsumer listener) {
     listeners.add(listener);
+  }
+
+  /** Returns a number that grows whenever the result of {@link #getLeadership} may have changed. */
+  public long getChangeCount() {
+    return changeCount;
   }
 
   public int getLeaderId(int groupId) {
@@ -139,6 +145,7 @@ public final class LeaderDirectory {
       if (!ledGroups.contains(previous.getGroupId())
           && getLeaderId(previous.getGroupId()) == nodeId) {
         leaders.remove(previous.getGroupId());
+        changeCount++;
       }
     }
     peer.heartbeat = heartbeat;
@@ -146,6 +153,7 @@ public final class LeaderDirectory {
       Leadership known = getLeadership(leadership.getGroupId());
       if (known == null || leadership.getTerm() >= known.getTerm()) {
         leaders.put(leadership.getGroupId(), new Leader(nodeId, leadership));
+        changeCount += leadership.equals(known) ? 0 : 1;
       }
       if (known == null || leadership.getTerm() > known.getTerm()) {
         listeners.forEach(listener -> listener.accept(leadership.getGroupId()));
@@ -158,6 +166,7 @@ public final class LeaderDirectory {
     long now = loop.getNanoTime();
     if (peers.values().removeIf(peer -> now - peer.lastHeartbeatNanos > TIMEOUT_NANOS)) {
       leaders.values().removeIf(leader -> !peers.containsKey(leader.nodeId()));
+      changeCount++;
     }
   }
 }

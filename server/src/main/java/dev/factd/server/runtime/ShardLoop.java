@@ -3,6 +3,7 @@ package dev.factd.server.runtime;
 import dev.factd.core.api.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,6 +15,13 @@ import org.jspecify.annotations.Nullable;
  * running, which lets the shard change its thread between two. Thread-safe.
  */
 final class ShardLoop implements EventLoop {
+  // Long timers end on multiples of 50 ms, so the heartbeats of idle shards share their packets.
+  private static final long MIN_COARSE_DELAY_NANOS = 500_000_000;
+  private static final long COARSE_TIMER_NANOS = 50_000_000;
+
+  // Nodes on one machine share their clock, and their election timers must not coincide.
+  private static final long TIMER_PHASE_NANOS = new Random().nextLong(COARSE_TIMER_NANOS);
+
   private final ShardThreads threads;
   private final LoopBalancer.Assignment assignment;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -53,7 +61,12 @@ final class ShardLoop implements EventLoop {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    var _ = getThread().schedule(() -> execute(task), delayNanos, TimeUnit.NANOSECONDS);
+    long slackNanos =
+        delayNanos < MIN_COARSE_DELAY_NANOS
+            ? 0
+            : Math.floorMod(TIMER_PHASE_NANOS - System.nanoTime() - delayNanos, COARSE_TIMER_NANOS);
+    var _ =
+        getThread().schedule(() -> execute(task), delayNanos + slackNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override

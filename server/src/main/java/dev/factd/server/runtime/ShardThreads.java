@@ -16,6 +16,9 @@ import java.util.concurrent.locks.ReentrantLock;
 final class ShardThreads implements GroupThreads {
   static final long POLL_INTERVAL_NANOS = 500_000;
 
+  /** The balancer visits every loop, so its period grows with their number. */
+  private static final long PERIOD_NANOS_PER_LOOP = 100_000;
+
   /** The root group runs on the node loop, whose thread has this index. */
   private static final int NODE_THREAD_INDEX = MAX_COUNT - 1;
 
@@ -31,6 +34,7 @@ final class ShardThreads implements GroupThreads {
   private final Map<Integer, LoopBalancer.Assignment> assignmentsByGroup =
       new ConcurrentHashMap<>();
   private volatile Map<Integer, Integer> threadIndexes = ROOT_INDEX;
+  private volatile long periodNanos = LoopBalancer.PERIOD_NANOS;
   private volatile long balancedNanos = System.nanoTime();
 
   ShardThreads(int coreCount, LoopThread nodeThread) {
@@ -65,13 +69,15 @@ final class ShardThreads implements GroupThreads {
 
   /** Every slice calls it, so an idle node needs no timer. */
   void balanceIfDue(long nowNanos) {
-    if (nowNanos - balancedNanos < LoopBalancer.PERIOD_NANOS || !balancerLock.tryLock()) {
+    if (nowNanos - balancedNanos < periodNanos || !balancerLock.tryLock()) {
       return;
     }
     try {
       long elapsedNanos = nowNanos - balancedNanos;
-      if (elapsedNanos >= LoopBalancer.PERIOD_NANOS) {
+      if (elapsedNanos >= periodNanos) {
         balancedNanos = nowNanos;
+        periodNanos =
+            Math.max(LoopBalancer.PERIOD_NANOS, assignmentsByGroup.size() * PERIOD_NANOS_PER_LOOP);
         if (balancer.balanceLoops(assignmentsByGroup.values(), elapsedNanos)) {
           publishThreadIndexes();
         }
