@@ -307,6 +307,10 @@ public final class Rejoin {
             LogPosition.max(previous.position(), entry),
             host.readState().membership());
     isRestored = false;
+    if (isForced()) {
+      // Only ordinary rounds lower the bound again, if no log keeps the entry.
+      override = RecoveryOverride.NONE;
+    }
     newestState = readKnownState();
     startRound(null, Set.of());
   }
