@@ -1,6 +1,7 @@
 package dev.factd.core.node;
 
 import dev.factd.core.placement.ReplicaCounts;
+import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.ClusterLayout;
@@ -120,6 +121,8 @@ final class LeadershipHandover {
     }
     List<Integer> successors =
         leadership.getVotersList().stream()
+            // A voter that is being replaced would hand the leadership back.
+            .filter(listDesiredVoters(leadership.getGroupId())::contains)
             .filter(voter -> voter != member.getConfig().nodeId() && isEligible.test(voter))
             .sorted(
                 Comparator.comparingInt(
@@ -131,5 +134,12 @@ final class LeadershipHandover {
       transferCounts.merge(successors.getFirst(), 1, Integer::sum);
       transfer.accept(successors);
     }
+  }
+
+  private List<Integer> listDesiredVoters(int groupId) {
+    ClusterLayout layout = member.getLayout();
+    return groupId == LeaderDirectory.ROOT_GROUP
+        ? layout.getVotersList()
+        : Layouts.getDesiredReplicas(layout.getShards(LeaderDirectory.getShard(groupId)));
   }
 }

@@ -13,6 +13,7 @@ import dev.factd.core.fact.ShardEntry;
 import dev.factd.core.fact.SplitState;
 import dev.factd.core.index.ReplicaIndex;
 import dev.factd.core.placement.DemotionPolicy;
+import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.ReplicaStatuses;
@@ -114,10 +115,11 @@ public final class ShardReplica implements StateMachine {
         () -> {
           Placement placement = placementSupplier.get();
           Members target = demotions.planShardMembers(placement, members.members().voters());
-          if (target.equals(members.members())) {
-            reachedTarget = new ReachedTarget(placement.getGeneration(), members.position());
-          } else {
+          if (!target.equals(members.members())) {
             getGroup().changeMembers(target);
+          } else if (Layouts.getDesiredReplicas(placement).containsAll(target.voters())) {
+            // While other replicas are down, the target keeps the source of a move as a voter.
+            reachedTarget = new ReachedTarget(placement.getGeneration(), members.position());
           }
         },
         _ -> {});

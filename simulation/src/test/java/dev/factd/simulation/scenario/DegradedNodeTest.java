@@ -8,6 +8,7 @@ import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.NodeConfig;
+import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Degradation;
 import dev.factd.protocol.FactStatus;
@@ -15,6 +16,7 @@ import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.RaftSettings;
+import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.runtime.Network;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,6 +40,31 @@ class DegradedNodeTest {
       assertThat(context.lookupFact(SHARD_LEADER, "quote").getStatus())
           .isEqualTo(FactStatus.FACT_STATUS_STALE);
       assertThat(context.getReplica(0, ROOT_GROUP).getVotingTerm()).isEqualTo(term);
+    }
+  }
+
+  /** The outgoing leader would transfer its leadership back, since it must remove itself. */
+  @SeededTest
+  void slowNodeHandsNoLeadershipToAVoterThatIsBeingReplaced(long seed) {
+    try (TestCluster context = startCluster(seed, 1)) {
+      context.electLeader(ROOT_GROUP, 2);
+      context.electLeader(SHARD_GROUP, 0);
+      context.network.setSendDelay(1, 50 * MILLISECOND);
+      context.runFor(5_000);
+      assertThat(context.getStatus(0).getTopology().getSlowNodesList()).containsExactly(1);
+      Replica outgoing = context.getReplica(0, SHARD_GROUP);
+      ChangeMembershipRequest replacement =
+          ChangeMembershipRequest.newBuilder()
+              .setRemove(0)
+              .setAdd(ClusterSettings.createNodeInfo(3))
+              .build();
+
+      context.callWithRetries(api -> api.changeMembership(replacement));
+      context.waitUntil(context.getReplica(1, SHARD_GROUP)::isLeader);
+
+      assertThat(context.scheduler.runUntil(outgoing::isLeader, 10 * SECOND)).isFalse();
+      assertThat(context.getReplica(2, SHARD_GROUP).getCommittedMembers().voters())
+          .containsExactly(1, 2, 3);
     }
   }
 
@@ -119,12 +146,16 @@ class DegradedNodeTest {
 
   /** Starts three nodes that transfer leaderships. Node 0 leads the root group. */
   private static TestCluster startCluster(long seed) {
+    return startCluster(seed, 0);
+  }
+
+  private static TestCluster startCluster(long seed, int spareNodeCount) {
     TestCluster context =
         new TestCluster(
             seed,
             new ClusterSettings(
                 3,
-                0,
+                spareNodeCount,
                 3,
                 1,
                 1,

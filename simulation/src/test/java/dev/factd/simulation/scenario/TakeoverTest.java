@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.placement.TakeoverPlanner;
 import dev.factd.core.root.LeaderDirectory;
+import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.Topology;
 import dev.factd.simulation.consensus.Disk;
@@ -13,6 +14,7 @@ import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.runtime.Network;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -209,6 +211,32 @@ class TakeoverTest {
       fixture.assertIsDefined(key);
       assertThat(fixture.listVoters())
           .containsExactlyInAnyOrder(fixture.partnerId, fixture.failedId);
+    }
+  }
+
+  /** The other two replicas of the move's target are down, so the source must stay a voter. */
+  @SeededTest
+  void moveDoesNotEndWhileItsSourceIsOneOfTwoVoters(long seed) {
+    try (Fixture fixture = Fixture.start(seed)) {
+      TestCluster context = fixture.context;
+      String key = fixture.defineFact("before/");
+      Set<Integer> voterIds = Set.of(fixture.survivorId, fixture.failedId);
+      context.network.dropMessages(
+          (senderId, receiverId, channel) ->
+              channel == fixture.getGroupId()
+                  && !voterIds.containsAll(List.of(senderId, receiverId)));
+      ChangeMembershipRequest removal =
+          ChangeMembershipRequest.newBuilder().setRemove(fixture.survivorId).build();
+      context.callWithRetries(api -> api.changeMembership(removal));
+      context.runFor(2_000);
+
+      context.cluster.crashNode(fixture.failedId);
+      context.healNetwork();
+      context.runFor(20_000);
+
+      assertThat(fixture.listVoters()).hasSize(2).contains(fixture.survivorId);
+      assertThat(fixture.getSurvivor()).isNotNull();
+      fixture.assertIsDefined(key);
     }
   }
 
