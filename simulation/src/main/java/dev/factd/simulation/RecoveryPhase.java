@@ -68,6 +68,8 @@ final class RecoveryPhase {
     this.load = load;
     this.checker = load.getChecker();
     this.shardCount = convergence.fetchTopology().getShardsCount();
+    // After an earlier recovery, only a group's leader tells its voters.
+    convergence.waitForPlacement();
     this.isForced = scheduler.drawBoolean(0.6);
     this.lostNodeIds = new ArrayList<>(cluster.getMemberIds());
     Collections.shuffle(lostNodeIds, scheduler.getRandom());

@@ -1,7 +1,7 @@
 package dev.factd.core.node;
 
-import dev.factd.core.placement.ReplicaCounts;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.ReplicaCounts;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.ClusterLayout;
