@@ -117,6 +117,10 @@ class Operations:
     def lookup(self, keys: list[str], wait_s: int) -> list[str]:
         return [format_result(result) for result in self._client.lookup_all(keys, wait_s=wait_s)]
 
+    def lookup_recent(self, key: str, max_stale_age_s: int) -> tuple[str, str | None]:
+        result = self._client.lookup(key, max_stale_age_s=max_stale_age_s)
+        return FactStatus.Name(result.status), result.stale_value.decode() if result.HasField("stale_value") else None
+
     def lookup_consistent(self, keys: list[str], wait_s: int) -> tuple[int, list[str]]:
         response = self._client.lookup_consistent(keys, wait_s=wait_s)
         return response.revision, [format_result(result) for result in response.results]

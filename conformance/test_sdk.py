@@ -282,6 +282,17 @@ def test_failures_keep_their_causes_and_are_counted(sdk: Driver, name: str) -> N
     wait_until(lambda: re.match(rf"FAILED .*{MAX_VALUE_BYTES}", sdk.call("lookup", [name], 0)[0]))
 
 
+def test_stale_value_is_returned_up_to_an_age(sdk: Driver, name: str) -> None:
+    sdk.call("put", name, "1")
+    sdk.call("define", name, {name: f"evidence:{name}"})
+    start_worker(sdk, name)
+    assert look_up(sdk, name) == "VALID 1"
+    sdk.call("close_worker")
+    sdk.call("put", name, "2")
+    assert sdk.call("lookup_recent", name, 3600) == ["FACT_STATUS_STALE", "1"]
+    wait_until(lambda: sdk.call("lookup_recent", name, 1) == ["FACT_STATUS_STALE", None])
+
+
 def test_function_version_needs_a_worker(sdk: Driver, name: str) -> None:
     sdk.call("define", name, {name: "pad:2"})
     with pytest.raises(DriverError, match=r"^Permanent"):

@@ -31,10 +31,10 @@ def convert_to_milliseconds(duration_s: float) -> int:
     return math.ceil(min(duration_s * 1000, _MAX_UINT32))
 
 
-def convert_ttl(ttl_s: float | None) -> int:
+def convert_ttl(ttl_s: float | None) -> int | None:
     """Return the value of `Put.ttl_ms`."""
     if ttl_s is None:
-        return 0
+        return None
     if not 0 < ttl_s <= _MAX_TTL_S:
         raise create_invalid_argument(f"ttl_s must be above 0 and at most {_MAX_TTL_S}, got {ttl_s}")
     return convert_to_milliseconds(ttl_s)

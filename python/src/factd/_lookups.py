@@ -18,6 +18,7 @@ def look_up_batch(
     wait_deadline: float,
     *,
     include_stale_value: bool = False,
+    max_stale_age_ms: int | None = None,
     is_consistent: bool = False,
 ) -> LookupResponse:
     """Repeat the refused keys on other nodes. With `is_consistent`, a refusal fails the whole call."""
@@ -30,6 +31,7 @@ def look_up_batch(
         request = LookupRequest(
             keys=[keys[index] for index in indexes],
             include_stale_value=include_stale_value,
+            max_stale_age_ms=max_stale_age_ms,
             is_consistent=is_consistent,
         )
         response = _LookupCall(cluster, request, deadline, wait_deadline).send_request(request)

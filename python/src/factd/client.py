@@ -241,24 +241,44 @@ class Client:
     def list_workers(self) -> list[WorkerInfo]:
         return list(send_read(self._cluster, "ListWorkers", ListWorkersRequest(), ListWorkersResponse).workers)
 
-    def lookup(self, key: str, *, wait_s: float = 0, include_stale_value: bool = False) -> LookupResult:
-        """Return a fact, whose `value` is set only if it is VALID. `wait_s` waits for a repair, and prioritizes it."""
+    def lookup(
+        self, key: str, *, wait_s: float = 0, include_stale_value: bool = False, max_stale_age_s: float | None = None
+    ) -> LookupResult:
+        """Return a fact, whose `value` is set only if it is VALID. `wait_s` waits for a repair, and prioritizes it.
+
+        With `max_stale_age_s`, another result has a `stale_value` if that has been outdated for at most this long.
+        """
         detect_fork()
-        if not wait_s and not include_stale_value and (result := self._lookup_batcher.try_lookup(key)) is not None:
+        has_options = wait_s or include_stale_value or max_stale_age_s is not None
+        if not has_options and (result := self._lookup_batcher.try_lookup(key)) is not None:
             return result
-        return self.lookup_all([key], wait_s=wait_s, include_stale_value=include_stale_value)[0]
+        return self.lookup_all(
+            [key], wait_s=wait_s, include_stale_value=include_stale_value, max_stale_age_s=max_stale_age_s
+        )[0]
 
     def lookup_all(
-        self, keys: Iterable[str], *, wait_s: float = 0, include_stale_value: bool = False
+        self,
+        keys: Iterable[str],
+        *,
+        wait_s: float = 0,
+        include_stale_value: bool = False,
+        max_stale_age_s: float | None = None,
     ) -> list[LookupResult]:
         """Look up any number of facts. Their results may hold at different revisions."""
         check_key_collection(keys)
         wait_deadline = time.monotonic() + wait_s
+        max_stale_age_ms = None if max_stale_age_s is None else convert_to_milliseconds(max_stale_age_s)
 
         def look_up_keys(batch: list[str]) -> list[LookupResult]:
             try:
                 return list(
-                    look_up_batch(self._cluster, batch, wait_deadline, include_stale_value=include_stale_value).results
+                    look_up_batch(
+                        self._cluster,
+                        batch,
+                        wait_deadline,
+                        include_stale_value=include_stale_value,
+                        max_stale_age_ms=max_stale_age_ms,
+                    ).results
                 )
             except PermanentError as error:
                 if error.code != ErrorCode.ERROR_CODE_INVALID_ARGUMENT or len(batch) == 1:

@@ -174,7 +174,7 @@ class _Sender:
         self._refusal: PermanentError | None = None
         start_thread("publisher", self._run_timers)
 
-    def add_value(self, key: str, value: bytes, ttl_ms: int = 0) -> None:
+    def add_value(self, key: str, value: bytes, ttl_ms: int | None = None) -> None:
         with self._lock:
             if error := self._stop_error or self._refusal:
                 raise error

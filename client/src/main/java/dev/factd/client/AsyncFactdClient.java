@@ -350,13 +350,7 @@ public final class AsyncFactdClient {
     if (error != null) {
       return CompletableFuture.failedFuture(error);
     }
-    LookupRequest request =
-        LookupRequest.newBuilder()
-            .addAllKeys(keys)
-            .setWaitMs(options.waitMillis())
-            .setIncludeStaleValue(options.includeStaleValue())
-            .setIsConsistent(true)
-            .build();
+    LookupRequest request = options.createRequest().addAllKeys(keys).setIsConsistent(true).build();
     long startNanos = System.nanoTime();
     return unaryCalls.submitRead(
         FactdGrpc.getLookupMethod(),

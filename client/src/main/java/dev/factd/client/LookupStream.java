@@ -41,11 +41,10 @@ final class LookupStream extends NodeStream<LookupRequest, LookupResponse> {
       options = options.subtractWait(attempt.sentNanos - attempt.batch.startNanos);
     }
     LookupRequest.Builder request =
-        LookupRequest.newBuilder()
+        options
+            .createRequest()
             .setFirstId(requestNumber << INDEX_BITS)
-            .setWaitMs(options.waitMillis())
-            .setTimeoutMs(attempt.batch.getRemainingMillis(attempt.sentNanos))
-            .setIncludeStaleValue(options.includeStaleValue());
+            .setTimeoutMs(attempt.batch.getRemainingMillis(attempt.sentNanos));
     for (PendingLookup lookup : lookups) {
       request.addKeys(lookup.key);
     }

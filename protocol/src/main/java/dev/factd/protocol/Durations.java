@@ -5,9 +5,9 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses a duration such as 250ms, 1.5s, 2m or 1h. The result fits an int of milliseconds. */
+/** Parses a duration such as 250ms, 1.5s, 2m, 1h or 1d. The result fits an int of milliseconds. */
 public final class Durations {
-  private static final Pattern DURATION = Pattern.compile("(\\d+(?:\\.\\d+)?)(ms|s|m|h|)");
+  private static final Pattern DURATION = Pattern.compile("(\\d+(?:\\.\\d+)?)(ms|s|m|h|d|)");
 
   private Durations() {}
 
@@ -28,6 +28,7 @@ public final class Durations {
           case "s" -> 1000;
           case "m" -> 60_000;
           case "h" -> 3_600_000;
+          case "d" -> 86_400_000;
           default ->
               throw errorFactory.apply(
                   "'" + text + "' is not a duration with a unit, such as 250ms, 5s or 2m");

@@ -53,8 +53,26 @@ final class ClusterChanges {
                   .toList());
     }
     if (hasRollouts) {
+      for (Rollout rollout : findRunningRollouts(convergence)) {
+        waitForRollout(convergence, rollout.getFunction());
+      }
+    }
+  }
+
+  /** Wide aggregates are repaired after every step, so each tenth has a timeout of its own. */
+  private void waitForRollout(Convergence convergence, String function) {
+    for (int tenth = 1; tenth <= 11; tenth++) {
+      int percent = 10 * tenth;
       convergence.waitUntilEmpty(
-          CLUSTER_CONVERGES, "rollouts do not end", () -> findRunningRollouts(convergence));
+          CLUSTER_CONVERGES,
+          "rollouts do not advance",
+          () ->
+              findRunningRollouts(convergence).stream()
+                  .filter(
+                      rollout ->
+                          rollout.getFunction().equals(function)
+                              && rollout.getMovedPercent() < percent)
+                  .toList());
     }
   }
 

@@ -19,6 +19,9 @@ public final class LookupFormat {
     if (result.getStatus() == FactStatus.FACT_STATUS_VALID) {
       line.append("  ").append(Text.formatBytes(result.getValue()));
     }
+    if (result.hasStaleAgeMs()) {
+      line.append("  outdated for ").append(Text.formatSeconds(result.getStaleAgeMs()));
+    }
     if (result.hasStaleValue()) {
       line.append("  stale value: ").append(Text.formatBytes(result.getStaleValue()));
     }

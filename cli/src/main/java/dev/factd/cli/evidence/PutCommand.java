@@ -64,9 +64,9 @@ public final class PutCommand extends WriteCommand {
   }
 
   private Change createPut(String key, ByteString value) {
-    int ttlMillis = ttl == null ? 0 : (int) ttl.toMillis();
+    Put.Builder put = Put.newBuilder().setKey(key).setValue(value);
     return Change.newBuilder()
-        .setPut(Put.newBuilder().setKey(key).setValue(value).setTtlMs(ttlMillis))
+        .setPut(ttl == null ? put : put.setTtlMs((int) ttl.toMillis()))
         .build();
   }
 

@@ -12,6 +12,7 @@ import dev.factd.protocol.RepairState;
 import dev.factd.protocol.StaleCause;
 import dev.factd.protocol.VersionedKey;
 import dev.factd.server.http.ProtoJson;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -56,6 +57,15 @@ public final class ExplainCommand extends ClientCommand {
                     response.getValidatedRevision(),
                     response.getToken().getTerm(),
                     response.getToken().getCounter()));
+    if (response.getCommitTimeMs() > 0) {
+      lines.add(
+          "committed at %s by function version %s"
+              .formatted(
+                  Instant.ofEpochMilli(response.getCommitTimeMs()), response.getFunctionVersion()));
+    }
+    if (response.hasStaleAgeMs()) {
+      lines.add("outdated for at most " + Text.formatSeconds(response.getStaleAgeMs()));
+    }
     if (response.getVersion() != response.getCommitVersion()) {
       lines.add("value withdrawn: version " + response.getVersion());
     }

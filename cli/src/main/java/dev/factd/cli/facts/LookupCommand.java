@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,6 +35,13 @@ public final class LookupCommand extends ClientCommand {
   private boolean includeStaleValue;
 
   @Option(
+      names = "--max-stale-age",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "Show a stale value only if it has been outdated for at most this long.")
+  private @Nullable Duration maxStaleAge;
+
+  @Option(
       names = "--consistent",
       description = "Return VALID values that all hold at one revision, and show that revision.")
   private boolean isConsistent;
@@ -45,6 +53,9 @@ public final class LookupCommand extends ClientCommand {
           "--wait must be at most " + Limits.MAX_WAIT_MILLIS / 1000 + "s");
     }
     LookupOptions options = new LookupOptions((int) wait.toMillis(), includeStaleValue);
+    if (maxStaleAge != null) {
+      options = options.withStaleValue(maxStaleAge);
+    }
     LookupResponse response =
         isConsistent
             ? client.lookupConsistent(keys, options)

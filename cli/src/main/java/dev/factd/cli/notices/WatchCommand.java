@@ -15,6 +15,7 @@ import dev.factd.protocol.ScannedFact;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscriptionStatus;
 import dev.factd.server.http.ProtoJson;
+import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -130,8 +131,14 @@ public final class WatchCommand extends ClientCommand {
                 describeChange(notice),
                 notice.getVersion(),
                 notice.getRevision());
+    String origin =
+        notice.getCommitTimeMs() == 0
+            ? ""
+            : "  at %s by function v%s"
+                .formatted(
+                    Instant.ofEpochMilli(notice.getCommitTimeMs()), notice.getFunctionVersion());
     if (!notice.hasValue()) {
-      return line;
+      return line + origin;
     }
     return line
         + "  "
@@ -139,7 +146,8 @@ public final class WatchCommand extends ClientCommand {
         + "  inputs "
         + notice.getInputsList().stream()
             .map(input -> Text.escapeControls(input.getKey()) + "@" + input.getVersion())
-            .toList();
+            .toList()
+        + origin;
   }
 
   private static String describeChange(Notice notice) {

@@ -114,6 +114,9 @@ public final class Requests {
         Put put = change.getPut();
         checkLimit("the size of value in bytes", put.getValue().size(), Limits.MAX_VALUE_BYTES);
         checkLimit("ttl_ms", Integer.toUnsignedLong(put.getTtlMs()), Limits.MAX_TTL_MILLIS);
+        require(
+            !put.hasTtlMs() || put.getTtlMs() > 0,
+            "ttl_ms is 0; omit it for a record that does not expire");
       }
       case REDEFINE_FACT -> checkDefinition(change.getRedefineFact());
       case SET_FUNCTION_VERSION ->

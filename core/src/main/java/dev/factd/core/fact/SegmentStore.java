@@ -271,4 +271,8 @@ public final class SegmentStore {
   boolean hasReferences() {
     return !referenceCounts.isEmpty();
   }
+
+  public StaleAges createStaleAges() {
+    return new StaleAges(evidence, this);
+  }
 }

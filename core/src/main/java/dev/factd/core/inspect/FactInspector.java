@@ -55,6 +55,7 @@ public final class FactInspector {
   private record WaitingScan(long revision, Runnable onApplied, Runnable onLeaderStop) {}
 
   private final int shard;
+  private final TermLoop loop;
   private final EvidenceTable evidence;
   private final FactStore store;
   private final LeaderLog log;
@@ -75,6 +76,7 @@ public final class FactInspector {
       LeaderLog log,
       RepairView repairs) {
     this.shard = shard;
+    this.loop = loop;
     this.evidence = evidence;
     this.store = store;
     this.log = log;
@@ -139,8 +141,17 @@ public final class FactInspector {
   }
 
   private void describeCommit(long hash, FactRecord record, ExplainResponse.Builder response) {
+    if (response.getStatus() != FactStatus.FACT_STATUS_VALID) {
+      store
+          .getSegments()
+          .createStaleAges()
+          .computeAgeMillis(record, loop.getWallClockMillis())
+          .ifPresent(response::setStaleAgeMs);
+    }
     response
         .setCommitVersion(record.getCommitVersion())
+        .setCommitTimeMs(record.getCommitTimeMillis())
+        .setFunctionVersion(record.getFunctionVersion())
         .setValidatedRevision(record.getValidatedRevision())
         .setToken(
             FencingToken.newBuilder()

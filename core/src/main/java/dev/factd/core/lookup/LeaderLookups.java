@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.StaleAges;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ForwardedLookup;
 import dev.factd.core.wire.ForwardedResult;
@@ -72,6 +73,7 @@ public final class LeaderLookups {
   private final EventLoop loop;
   private final FactStore store;
   private final RepairEngine engine;
+  private final StaleAges staleAges;
   private final FrequencySketch readCounts = new FrequencySketch();
   private final Long2ObjectMap<List<Waiter>> waitersByHash = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<Reply> repliesByForwarder = new Long2ObjectLinkedOpenHashMap<>();
@@ -85,6 +87,7 @@ public final class LeaderLookups {
     this.loop = loop;
     this.store = store;
     this.engine = engine;
+    staleAges = store.getSegments().createStaleAges();
     expiryNanos = loop.getNanoTime();
   }
 
@@ -183,6 +186,9 @@ public final class LeaderLookups {
       }
       if (waiter.includesStaleValue && record.isCommitted()) {
         result.setStaleValue(record.getValue());
+        staleAges
+            .computeAgeMillis(record, loop.getWallClockMillis())
+            .ifPresent(result::setStaleAgeMs);
       }
     }
     addResult(waiter, result, isWaiting);

@@ -28,6 +28,7 @@ final class LookupCall {
   final boolean includesStaleValue;
   final boolean includesRevisions;
   final long waitEndNanos;
+  private final long maxStaleAgeMillis;
   private final long firstId;
   private final long arrivalNanos;
   private final long deadlineNanos;
@@ -55,7 +56,11 @@ final class LookupCall {
     this.loop = loop;
     this.counters = counters;
     hasWait = request.getWaitMs() != 0;
-    includesStaleValue = request.getIncludeStaleValue();
+    includesStaleValue = request.getIncludeStaleValue() || request.hasMaxStaleAgeMs();
+    maxStaleAgeMillis =
+        request.hasMaxStaleAgeMs()
+            ? Integer.toUnsignedLong(request.getMaxStaleAgeMs())
+            : Long.MAX_VALUE;
     includesRevisions = request.getIsConsistent();
     firstId = request.getFirstId();
     arrivalNanos = loop.getNanoTime();
@@ -76,6 +81,16 @@ final class LookupCall {
   /** Returns whether the caller no longer needs an answer. */
   boolean isExpired(long now) {
     return now - deadlineNanos >= 0 || cancellation.isCancelled();
+  }
+
+  /** Removes the parts of a shared result's stale value that this request has not asked for. */
+  void filterStaleValue(LookupResult.Builder result) {
+    if (!includesStaleValue) {
+      result.clearStaleValue().clearStaleAgeMs();
+    } else if ((result.hasStaleAgeMs() ? result.getStaleAgeMs() : Long.MAX_VALUE)
+        > maxStaleAgeMillis) {
+      result.clearStaleValue();
+    }
   }
 
   boolean hasUnsentResults() {

@@ -224,9 +224,7 @@ final class ShardForwarder {
     while (!lookups.isEmpty() && lookups.element().firstSequence <= shared.getSequence()) {
       Lookup lookup = lookups.remove();
       LookupResult.Builder result = shared.getResult().toBuilder();
-      if (!lookup.call.includesStaleValue) {
-        result.clearStaleValue();
-      }
+      lookup.call.filterStaleValue(result);
       if (!lookup.call.includesRevisions) {
         result.clearValidFromRevision().clearValidThroughRevision();
       }

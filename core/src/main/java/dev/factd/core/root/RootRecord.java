@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row of the evidence table.
@@ -16,6 +17,7 @@ import dev.factd.core.table.KeyHash;
  *     unconditional put of the same value
  * @param deletedRevision for a redefined fact, the last delete before the redefinition, or 0
  * @param deadlineMillis the {@link LogClock} time at which an evidence record expires, or 0
+ * @param changeTimes null for an evidence record's first version, and if they are unknown
  */
 public record RootRecord(
     ByteString key,
@@ -25,7 +27,29 @@ public record RootRecord(
     ByteString value,
     long writtenRevision,
     long deletedRevision,
-    long deadlineMillis) {
+    long deadlineMillis,
+    @Nullable ChangeTimes changeTimes) {
+  RootRecord(
+      ByteString key,
+      long version,
+      long valueVersion,
+      boolean isDeleted,
+      ByteString value,
+      long writtenRevision,
+      long deletedRevision,
+      long deadlineMillis) {
+    this(
+        key,
+        version,
+        valueVersion,
+        isDeleted,
+        value,
+        writtenRevision,
+        deletedRevision,
+        deadlineMillis,
+        null);
+  }
+
   public RootRecord(
       ByteString key, long version, long valueVersion, boolean isDeleted, ByteString value) {
     this(key, version, valueVersion, isDeleted, value, version, 0, 0);
@@ -37,15 +61,31 @@ public record RootRecord(
     long version = reader.readVarint();
     long valueVersion = reader.readVarint();
     long deletion = reader.readVarint();
+    ByteString value = reader.readSlice();
+    long writtenRevision = reader.hasRemaining() ? reader.readVarint() : 0;
     return new RootRecord(
         key,
         version,
         valueVersion,
         (deletion & 1) != 0,
-        reader.readSlice(),
-        reader.hasRemaining() ? reader.readVarint() : version,
+        value,
+        writtenRevision == 0 ? version : writtenRevision,
         deletion >>> 1,
-        reader.hasRemaining() ? reader.readVarint() : 0);
+        reader.hasRemaining() ? reader.readVarint() : 0,
+        reader.hasRemaining() ? ChangeTimes.decode(reader, version) : null);
+  }
+
+  RootRecord withChangeTimes(@Nullable ChangeTimes times) {
+    return new RootRecord(
+        key,
+        version,
+        valueVersion,
+        isDeleted,
+        value,
+        writtenRevision,
+        deletedRevision,
+        deadlineMillis,
+        times);
   }
 
   byte[] encode(ByteWriter writer) {
@@ -55,11 +95,15 @@ public record RootRecord(
         .writeVarint(valueVersion)
         .writeVarint(deletedRevision << 1 | (isDeleted ? 1 : 0))
         .writeBytes(value);
-    if (writtenRevision != version || deadlineMillis != 0) {
-      writer.writeVarint(writtenRevision);
+    boolean hasLaterField = deadlineMillis != 0 || changeTimes != null;
+    if (writtenRevision != version || hasLaterField) {
+      writer.writeVarint(writtenRevision == version ? 0 : writtenRevision);
     }
-    if (deadlineMillis != 0) {
+    if (hasLaterField) {
       writer.writeVarint(deadlineMillis);
+    }
+    if (changeTimes != null) {
+      changeTimes.encode(writer, version);
     }
     return writer.takeBytes();
   }

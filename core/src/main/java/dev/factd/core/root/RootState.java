@@ -120,7 +120,8 @@ final class RootState {
     overwrittenIndexes.clear();
     LongArrayList changedHashes = new LongArrayList(stagedRows.size());
     for (Long2ObjectMap.Entry<StagedRow> staged : Long2ObjectMaps.fastIterable(stagedRows)) {
-      RootRecord row = staged.getValue().row();
+      RootRecord row =
+          addChangeTimes(staged.getLongKey(), staged.getValue().row(), entry.getWallClockMs());
       if (row.version() == revision) {
         long hash = staged.getLongKey();
         if (KeyHash.getKind(hash) == KeyHash.FUNCTION) {
@@ -144,6 +145,20 @@ final class RootState {
     table.dropTombstones(entry.getDropTombstonesThrough());
     table.setRevision(revision);
     return new Applied(changedHashes, requests, responses);
+  }
+
+  /** Most evidence records are written once, so their first version has no times. */
+  private RootRecord addChangeTimes(long hash, RootRecord row, long wallClockMillis) {
+    RootRecord published = table.getRecord(hash);
+    if (wallClockMillis <= 0
+        || (published == null
+            && (KeyHash.getKind(hash) == KeyHash.EVIDENCE || row.version() == 0))) {
+      return row;
+    }
+    return row.withChangeTimes(
+        published != null && published.version() == row.version()
+            ? published.changeTimes()
+            : ChangeTimes.recordChange(published, wallClockMillis));
   }
 
   private void applyExpiry(long revision, Expiry expiry) {

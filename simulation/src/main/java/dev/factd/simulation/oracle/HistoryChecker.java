@@ -10,6 +10,7 @@ import static dev.factd.simulation.runtime.Invariant.P3_ONE_COMMIT_PER_VERSION_S
 import static dev.factd.simulation.runtime.Invariant.P4_NOTICE_IS_DELIVERED;
 import static dev.factd.simulation.runtime.Invariant.P4_REREAD_IS_MONOTONIC;
 import static dev.factd.simulation.runtime.Invariant.RULE_10_RETRY_APPLIES_ONCE;
+import static dev.factd.simulation.runtime.Invariant.STALE_AGE_IS_UPPER_BOUND;
 import static dev.factd.simulation.runtime.Invariant.STATUS_IS_JUSTIFIED;
 
 import dev.factd.protocol.ExplainResponse;
@@ -25,6 +26,8 @@ import dev.factd.simulation.oracle.History.Lookup;
 import dev.factd.simulation.oracle.Recomputation.Evaluation;
 import dev.factd.simulation.oracle.Recomputation.State;
 import dev.factd.simulation.runtime.Invariant;
+import dev.factd.simulation.runtime.Scheduler;
+import dev.factd.simulation.runtime.SimulatedProcess;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -231,6 +234,7 @@ public final class HistoryChecker {
       P4_NOTICE_IS_DELIVERED.check(
           lookup.result().getStatus() != FactStatus.FACT_STATUS_FAILED || !commit.hasValue(),
           () -> "no withdrawal of " + commit + " preceded " + lookup);
+      checkStaleAge(lookup, commit);
     }
     STATUS_IS_JUSTIFIED.check(
         lookup.result().getStatus() == FactStatus.FACT_STATUS_NOT_FOUND
@@ -249,6 +253,30 @@ public final class HistoryChecker {
         P3_NO_LATE_COMMIT.check(
             newer.mayBeCurrentAt(knownRevision), () -> newer + " appeared after " + lookup);
       }
+    }
+  }
+
+  private void checkStaleAge(Lookup lookup, Commit commit) {
+    if (!lookup.result().hasStaleAgeMs()) {
+      return;
+    }
+    STALE_AGE_IS_UPPER_BOUND.check(commit.hasValue(), () -> lookup + " gave an age to " + commit);
+    History.LoggedEntry change = history.rootEntries.get(commit.staleRevision());
+    if (change != null) {
+      long outdatedMillis =
+          Math.max(change.entry().getWallClockMs(), commit.notice().getCommitTimeMs());
+      long startMillis =
+          SimulatedProcess.START_WALL_CLOCK_MILLIS
+              + lookup.start().timeNanos() / Scheduler.MILLISECOND;
+      STALE_AGE_IS_UPPER_BOUND.check(
+          lookup.result().getStaleAgeMs() >= startMillis - outdatedMillis,
+          () ->
+              lookup
+                  + " follows the change of "
+                  + commit
+                  + " by "
+                  + (startMillis - outdatedMillis)
+                  + " ms");
     }
   }
 

@@ -32,6 +32,8 @@ public enum Invariant {
   RECORD_EXPIRES_AFTER_TTL,
   /** A rollout moves facts only forward, up to its percentage, and never while it is paused. */
   ROLLOUT_FOLLOWS_REQUESTS,
+  /** A stale value has been outdated for at most its age, and a withdrawn one has no age. */
+  STALE_AGE_IS_UPPER_BOUND,
   /** STALE and NOT_FOUND have a cause, and a version that was STALE is never VALID again. */
   STATUS_IS_JUSTIFIED,
   /** Every VALID result of a consistent lookup is current at the revision that it returns. */

@@ -141,6 +141,24 @@ class CommandsTest {
   }
 
   @Test
+  void deletesByPrefix() {
+    runOk("put p/a 1 p/b 2 p-other 3");
+    runOk("define p/a echo one");
+    runOk("delete --prefix p/ --dry-run");
+    runOk("get p/a p/b");
+
+    runOk("delete --prefix p/");
+
+    assertThat(run("get p/a p/b").output().lines())
+        .hasSize(2)
+        .allMatch(line -> line.endsWith("NOT_FOUND"));
+    runOk("get p-other");
+    runOk("explain p/a");
+    runOk("delete --fact --prefix p/");
+    run("lookup p/a").assertStatus(ExitStatus.NOT_FOUND);
+  }
+
+  @Test
   void namesAMissingWorkerVersion() throws IOException {
     runOk("define u/a upgraded old");
     waitForFact("u/a");
@@ -149,6 +167,11 @@ class CommandsTest {
         run("lookup u/a --stale-value --json").assertStatus(ExitStatus.NOT_VALID).parseJson();
     assertThat(stale.has("value")).isFalse();
     assertThat(stale.get("stale_value").asText()).isEqualTo("old");
+    assertThat(run("lookup u/a --max-stale-age 1d").output()).contains("outdated for", "old");
+    waitForOutput("explain u/a", "by function version 1", "outdated for at most");
+    assertThat(run("lookup u/a --max-stale-age 1ms").output()).doesNotContain("old");
+    waitForOutput("function list", "upgraded", "read-evidence");
+    waitForOutput("worker list", "upgraded");
     waitForOutput("status", "No worker has version 2 of function upgraded");
     waitForOutput("explain u/a", "stale because of:\n  function upgraded", "repair: NO_WORKER");
   }

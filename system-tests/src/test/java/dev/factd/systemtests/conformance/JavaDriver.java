@@ -42,6 +42,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
@@ -133,6 +134,13 @@ public final class JavaDriver {
       case "define" -> defineFacts(name, call.path(2));
       case "lookup" ->
           formatResults(client.lookupAll(toKeys(call.path(1)), toLookupOptions(call.path(2))));
+      case "lookup_recent" -> {
+        LookupResult result =
+            client.lookup(name, LookupOptions.DEFAULT.withStaleValue(toDuration(call.path(2))));
+        yield Arrays.asList(
+            result.getStatus().name(),
+            result.hasStaleValue() ? result.getStaleValue().toStringUtf8() : null);
+      }
       case "lookup_consistent" -> {
         LookupResponse response =
             client.lookupConsistent(toKeys(call.path(1)), toLookupOptions(call.path(2)));

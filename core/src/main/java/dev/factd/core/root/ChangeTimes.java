@@ -1,0 +1,53 @@
+package dev.factd.core.root;
+
+import dev.factd.core.table.ByteReader;
+import dev.factd.core.table.ByteWriter;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When a key last changed, and when its present <em>burst</em> of changes began. Each of the two
+ * has the version that it replaced, and the root leader's wall-clock time.
+ */
+public record ChangeTimes(
+    long previousVersion, long changedMillis, long burstPreviousVersion, long burstStartMillis) {
+  /** A change after this long without one starts a burst. */
+  private static final long QUIET_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
+  /** {@code previous} is the row that a change at {@code nowMillis} replaces. */
+  static ChangeTimes recordChange(@Nullable RootRecord previous, long nowMillis) {
+    long version = previous == null ? 0 : previous.version();
+    ChangeTimes last = previous == null ? null : previous.changeTimes();
+    return last == null
+            || nowMillis - last.changedMillis >= QUIET_MILLIS
+            || nowMillis < last.burstStartMillis
+        ? new ChangeTimes(version, nowMillis, version, nowMillis)
+        : new ChangeTimes(version, nowMillis, last.burstPreviousVersion, last.burstStartMillis);
+  }
+
+  /** Returns the time of the first change after {@code revision}, or 0 if it is unknown. */
+  public long findFirstChangeMillis(long revision) {
+    if (previousVersion <= revision) {
+      return changedMillis;
+    }
+    return burstPreviousVersion <= revision ? burstStartMillis : 0;
+  }
+
+  static ChangeTimes decode(ByteReader reader, long version) {
+    long previousVersion = version - reader.readVarint();
+    long changedMillis = reader.readVarint();
+    return new ChangeTimes(
+        previousVersion,
+        changedMillis,
+        previousVersion - reader.readVarint(),
+        changedMillis - reader.readVarint());
+  }
+
+  void encode(ByteWriter writer, long version) {
+    writer
+        .writeVarint(version - previousVersion)
+        .writeVarint(changedMillis)
+        .writeVarint(previousVersion - burstPreviousVersion)
+        .writeVarint(changedMillis - burstStartMillis);
+  }
+}
