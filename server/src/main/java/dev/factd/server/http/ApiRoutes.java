@@ -46,7 +46,8 @@ import java.util.concurrent.CompletableFuture;
 final class ApiRoutes {
   private static final List<String> WRITE_PARAMETERS = List.of("version", "max_hold_ms");
   private static final List<String> PUT_PARAMETERS = List.of("version", "max_hold_ms", "ttl_ms");
-  private static final List<String> LOOKUP_PARAMETERS = List.of("wait_ms", "include_stale_value");
+  private static final List<String> LOOKUP_PARAMETERS =
+      List.of("wait_ms", "include_stale_value", "max_stale_age_ms");
 
   private final EventLoop lookupLoop =
       new NettyEventLoop(new DefaultEventExecutor(new DefaultThreadFactory("http-lookup")));

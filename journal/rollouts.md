@@ -1,0 +1,49 @@
+# Gradual rollouts
+
+## Problem
+
+`set-version` makes every fact of a function stale at one revision. On `fulwood-small`, 59% of the lookups were STALE for 24 s. A rollout must move the
+facts in parts, and VALID must still mean "computed by the version that the log assigns to this fact, and to each of its inputs".
+
+## How a closure names a part of a function
+
+A function has 1,024 buckets, by the top 10 bits of a fact's hash. A step is a root log entry that changes the versions of some buckets. A dependent in
+another shard must go stale with its input's bucket, by its closure alone.
+
+| Option | Why not |
+| --- | --- |
+| Match the fact hashes that a closure already has against the moved range | They do not name their function, so about 4 times too many facts go stale. |
+| A function tag in each fact entry | It changes every reader of closures. |
+| A root row and a posting list for each bucket | 1,024 rows for each function, and more index memory for everyone. |
+| **The function's entry also encodes the bucket** (`FunctionBuckets`) | Chosen. A closure has as many entries as before, unless it reads many facts of one function. |
+
+Lookups and commits check the entry like any other. The facts of a step are found by a range of the tags in the function's postings, and no record of another bucket is read.
+
+A step names the row's `written_revision`, so a step that races with an abort, a pause or `set-version` does nothing. Steps have a cause key of their own:
+otherwise the scheduler takes a rollout for a churning key.
+
+`core/model/rollouts.pml` checks rules 2 and 6 with buckets. It passes with `MAX_REVISION=8` (12,490,935 states), and fails without any one of its 7 guards.
+
+## Pacing
+
+The root leader polls the shards, and `RolloutPacer` moves up to 8 buckets when the unstarted repairs would no longer occupy the workers until the step takes
+effect. At most 4 buckets' facts are stale. Under another backlog it moves one bucket a second. It also waits for starved facts, because an aggregate with
+inputs in every bucket can commit only between two steps.
+
+## Measurements
+
+`workloads/fulwood-rollout.json`, shortened to one rollout of the 2,000,000 quotes, on 32 cores. One run each, with 0 violations in 16.8 million operations.
+
+| | Target | No fault | Leader killed after 7 s |
+| --- | --- | --- | --- |
+| Duration over the workers' floor of 19.0 s | at most 1.5 | 1.33 | 1.37 |
+| Lookups that were not VALID, from any cause | at most 0.5% | 0.27% | 0.27% |
+| Waiting lookups that timed out | 0 | 0 | 0 |
+| Lookup p99 | | 88 ms | 45 ms |
+
+## Limits
+
+- A commit of release 0.5.0 or earlier names no bucket, so all such facts of a function go stale at its first step.
+- An aggregate over a function has up to 1,024 more entries, and is repaired after each step. With many of them, simulation seeds moved only 4 buckets a second.
+  That first looked like a stall; the simulation now gives each tenth of a rollout its own timeout.
+- The cost of the bucket entries to lookups and commits outside a rollout was not measured on its own.
