@@ -30,6 +30,19 @@ Each step is an ordinary joint change of the log's voters, which `consensus/mode
 - It then waited only if all other voters were *ready*. In a rolling restart, the previous node's readiness reaches the script before it reaches this node.
 - The benchmark's checker took the root voters as fixed between membership changes. It now follows the root leader's layout.
 
+## Pairs that share a shard
+
+The failure of two nodes stops a shard only if they share one. Founding nodes now form a ring in which the zones alternate, so no shard has to move for its zones, and a tie between two moves goes to the one that adds fewer pairs.
+With 24 nodes in three zones and 72 shards, the planner's layouts have these counts of the 192 pairs in different zones:
+
+| Cluster | Before | After |
+| --- | --- | --- |
+| Founded so | 130 | 48 |
+| Grown from 12 nodes | 114 | 68 |
+| After the removal of a node | 123 | 55 |
+
+Ranking the pairs above the source's load gave the same counts, and one more move from three nodes to four. Disjoint triples would have 24 pairs, but a failed node's load would then fall on two others instead of four.
+
 ## Remaining
 
-The cost of five voters for barriers is not measured. Placement does not yet limit the pairs of nodes that share a shard.
+The cost of five voters for barriers is not measured.

@@ -1,5 +1,7 @@
 package dev.factd.core.node;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.placement.LayoutPlanner;
 import dev.factd.core.placement.Layouts;
@@ -9,7 +11,9 @@ import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Placement;
 import dev.factd.protocol.NodeInfo;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Computes the first layout, identically on every founding node. */
 public final class InitialLayout {
@@ -63,12 +67,23 @@ public final class InitialLayout {
             .setReplicaCount(replicaCount)
             .setMaxRootVoterCount(maxRootVoterCount);
     nodes.subList(0, replicaCount).forEach(node -> layout.addVoters(node.getId()));
+    List<NodeInfo> ring = interleaveZones(nodes);
     for (int shard = 0; shard < shardCount; shard++) {
       Placement.Builder placement = layout.addShardsBuilder();
       for (int replica = 0; replica < replicaCount; replica++) {
-        placement.addReplicas(nodes.get((shard + replica) % nodes.size()).getId());
+        placement.addReplicas(ring.get((shard + replica) % ring.size()).getId());
       }
     }
     return LayoutPlanner.computeFinalLayout(layout.build());
+  }
+
+  /** Neighbors on this ring need no move to another zone, so few pairs of nodes share a shard. */
+  private static List<NodeInfo> interleaveZones(List<NodeInfo> nodes) {
+    Multiset<String> seenZones = HashMultiset.create();
+    Map<NodeInfo, Integer> indexesInZone = new HashMap<>();
+    nodes.forEach(node -> indexesInZone.put(node, seenZones.add(node.getZone(), 1)));
+    return nodes.stream()
+        .sorted(Comparator.<NodeInfo, Integer>comparing(indexesInZone::get))
+        .toList();
   }
 }

@@ -7,6 +7,7 @@ import dev.factd.core.placement.ClusterObservation.ShardReport;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Placement;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -32,6 +33,7 @@ final class ShardPlanner {
   private final Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap incomingCounts = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
+  private final Long2IntOpenHashMap sharedShardCounts = new Long2IntOpenHashMap();
 
   /** A repair waits for its destination, whose capacity must not go to a move for balance. */
   private boolean isRepairWaiting;
@@ -210,7 +212,23 @@ final class ShardPlanner {
   private Comparator<Move> orderMoves() {
     return comparingInt((Move move) -> pool.computeCollisionCost(move.target()))
         .thenComparingInt(move -> replicaCounts.get(move.destination()))
-        .thenComparingInt(move -> -replicaCounts.get(move.source()));
+        .thenComparingInt(move -> -replicaCounts.get(move.source()))
+        .thenComparingInt(this::countNewPairs);
+  }
+
+  /**
+   * The failure of two nodes stops a shard only if they share one, so fewer such pairs are better.
+   */
+  private int countNewPairs(Move move) {
+    int pairCount = 0;
+    for (int nodeId : move.target()) {
+      pairCount += sharedShardCounts.get(toPairKey(move.destination(), nodeId)) == 0 ? 1 : 0;
+    }
+    return pairCount;
+  }
+
+  private static long toPairKey(int nodeId, int otherNodeId) {
+    return (long) nodeId << Integer.SIZE | otherNodeId;
   }
 
   /** Returns false if the destination is busy. */
@@ -233,6 +251,7 @@ final class ShardPlanner {
     leaderCounts.addTo(desired.getFirst(), increment);
     for (int nodeId : desired) {
       replicaCounts.addTo(nodeId, increment);
+      desired.forEach(otherId -> sharedShardCounts.addTo(toPairKey(nodeId, otherId), increment));
       if (!placement.getReplicasList().contains(nodeId)) {
         incomingCounts.addTo(nodeId, increment);
       }

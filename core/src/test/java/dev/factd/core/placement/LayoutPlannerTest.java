@@ -7,10 +7,12 @@ import static dev.factd.core.placement.TestLayouts.removeNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import dev.factd.core.node.InitialLayout;
 import dev.factd.core.placement.ClusterObservation.ShardReport;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.EntryPosition;
 import dev.factd.core.wire.Placement;
+import dev.factd.protocol.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +99,30 @@ class LayoutPlannerTest {
     ClusterObservation observation =
         new ClusterObservation(observe(layout, Map.of()).nodeHealth(), Set.of(0, 1, 2), Map.of());
     assertThat(LayoutPlanner.planNextLayout(layout, observation)).isEmpty();
+  }
+
+  /** Each such pair is one whose failure stops a shard. Three zones of eight have 192 pairs. */
+  @Test
+  void fewPairsOfNodesShareAShard() {
+    List<NodeInfo> nodes =
+        IntStream.range(0, 24).mapToObj(id -> createNode(id, "z" + id / 8, "")).toList();
+    ClusterLayout founded = InitialLayout.createLayout(nodes, 72, 3, 0);
+    ClusterLayout grown =
+        InitialLayout.createLayout(
+            nodes.stream().filter(node -> node.getId() % 8 < 4).toList(), 72, 3, 0);
+    for (NodeInfo node : nodes) {
+      grown = node.getId() % 8 < 4 ? grown : addNode(grown, node);
+    }
+    assertThat(countSharingPairs(founded)).isEqualTo(48);
+    assertThat(countSharingPairs(LayoutPlanner.computeFinalLayout(grown))).isLessThan(80);
+  }
+
+  private static long countSharingPairs(ClusterLayout layout) {
+    return layout.getShardsList().stream()
+        .flatMap(shard -> Sets.combinations(Set.copyOf(shard.getReplicasList()), 2).stream())
+        .map(Set::copyOf)
+        .distinct()
+        .count();
   }
 
   @Test
