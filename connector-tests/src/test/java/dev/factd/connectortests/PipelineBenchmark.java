@@ -82,8 +82,31 @@ final class PipelineBenchmark {
       pipeline.postgres.executeSql("UPDATE rates SET rate = rate + 1");
       stopwatch.reset().start();
       source.resume();
-      pipeline.waitForSource();
-      printRate("transactions of " + transactionRowCount + " rows", changedCount, stopwatch);
+      long slowestMillis = probeUntilSourceIsCurrent();
+      printRate(
+          "transactions of "
+              + transactionRowCount
+              + " rows, slowest lookup "
+              + slowestMillis
+              + " ms",
+          changedCount,
+          stopwatch);
+    }
+  }
+
+  /** Returns the longest time that a lookup took meanwhile, in milliseconds. */
+  private long probeUntilSourceIsCurrent() throws Exception {
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<Long> revision = executor.submit(pipeline::waitForSource);
+      long slowestMillis = 0;
+      while (!revision.isDone()) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        pipeline.client.lookup("absent");
+        slowestMillis = Math.max(slowestMillis, stopwatch.elapsed().toMillis());
+        Thread.sleep(5);
+      }
+      revision.get();
+      return slowestMillis;
     }
   }
 
