@@ -24,3 +24,9 @@ A failed or blocked run exists only on its leader's heap. An eviction or an elec
 wake-up is lost, and that no follower returns an outdated outcome. Removing any of its six rules gives a violation. It has no cycles, batch reads, sweeps or splits.
 
 In the simulation, a converged cluster must list every fact whose run reads a record, also through failed and parked inputs.
+
+## A storm of failures
+
+An unparsable rate took five times as long as a valid one. Each dependent waited for its failed input twice as a hint, ran, was parked by its read, and waited again.
+If a function's inputs before the failed one are unchanged, it would stop at that read, so the leader now records that run without a worker (`TaskStarter.skipParkedRun`).
+It relies on the order of reads that the last commit reported. It does so only if all missing inputs are FAILED, and the commit has no segment.

@@ -1,5 +1,6 @@
 package dev.factd.core.repair;
 
+import com.google.common.collect.Iterables;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderLog;
@@ -229,6 +230,13 @@ final class InputWaits {
       task.waitCount -=
           (byte) (task.isWaitPartial && task.getOrCreateHistory().hasFewerMissingInputs ? 1 : 0);
       tasks.enqueue(task, true);
+    } else if (task.waitCount == 1
+        && task.hints == null
+        && Iterables.all(
+            wait.getInputs(), input -> input.isDelivered() || input.getFailure() != null)) {
+      task.haveHintsFailed = true;
+      // Unless the task can inherit the failure at once, only a run shows whether it applies.
+      skipMissingInputs(task);
     } else if (task.waitCount == 1) {
       tasks.defer(task, BLOCKED_RECHECK_NANOS);
     } else {

@@ -115,6 +115,9 @@ final class Task implements Repair {
    */
   boolean hasReceivedInputs;
 
+  /** The last wait ended because its missing inputs were FAILED, and none was required. */
+  boolean haveHintsFailed;
+
   /** While WAITING: nothing else that it read has changed, so it will read the missing input. */
   boolean isWaitCertain;
 

@@ -60,6 +60,8 @@ final class TaskStarter {
   private final List<InputRef> missingInputs = new ArrayList<>();
   // Whether the function would read the values of the stored commit, apart from missingInputs.
   private boolean areValuesUnchanged;
+  private boolean hasFailedInput;
+  private int firstMissingIndex;
   private long cutoffCount;
 
   TaskStarter(
@@ -132,6 +134,9 @@ final class TaskStarter {
     } else if (offer == null) {
       queue.recordStart(LEADER_COST_NANOS);
       tasks.waitForWorker(task);
+    } else if (hasFailedInput) {
+      queue.recordStart(LEADER_COST_NANOS);
+      skipParkedRun(task, record, computation);
     } else if (wouldOutlastHold(task, now)) {
       queue.recordStart(LEADER_COST_NANOS);
       task.getOrCreateHistory().supersededRunNanos = 0;
@@ -209,6 +214,7 @@ final class TaskStarter {
   private boolean resolveHints(Task task, FactRecord record, boolean hasWorker) {
     inputs.reset(record.getParametersLength());
     missingInputs.clear();
+    hasFailedInput = false;
     areValuesUnchanged = task.hints == null && record.isCommitted() && !record.hasStaleMark();
     boolean isRestored = task.attempt != null && task.attempt.isRestored;
     if (!hasWorker && !record.isCommitted() && !isRestored) {
@@ -236,7 +242,15 @@ final class TaskStarter {
       tasks.recordSupersededWait(task);
     }
     task.hasReceivedInputs = false;
-    if (missingInputs.isEmpty() || !InputWaits.mayWait(task)) {
+    hasFailedInput =
+        task.haveHintsFailed
+            && hasWorker
+            && !missingInputs.isEmpty()
+            && record.getListedClosure().getSegmentCount() == 0
+            && !inputs.isFull()
+            && wouldRepeatRun(task, record);
+    task.haveHintsFailed = false;
+    if (missingInputs.isEmpty() || hasFailedInput || !InputWaits.mayWait(task)) {
       if (task.attempt != null && isRestored) {
         tasks.endRestoredWait(task, task.attempt);
       }
@@ -256,6 +270,7 @@ final class TaskStarter {
     while (hint.advance()) {
       ResolvedInput input = resolver.resolveInput(hint);
       if (input == null) {
+        firstMissingIndex = missingInputs.isEmpty() ? inputs.getCount() : firstMissingIndex;
         missingInputs.add(hint.toRef());
       } else {
         inputs.addInput(input);
@@ -275,6 +290,20 @@ final class TaskStarter {
         && !closure.hasChangedEntry(
             FunctionBuckets.getFactEntry(functionHash, task.hash), term.evidence())
         && !closure.hasChangedEntry(functionHash, term.evidence());
+  }
+
+  /**
+   * Early cutoff for a failure: records the run that would stop at the first missing input, so that
+   * the task inherits its failure without a worker. See journal/logged-outcomes.md.
+   */
+  private void skipParkedRun(Task task, FactRecord record, Computation computation) {
+    tasks.recordAttempt(
+        task, computation.withFirstInputs(firstMissingIndex), List.of(missingInputs.getFirst()));
+    tasks.setHints(task, record.getInputs());
+    task.waitCount = 0;
+    if (!tasks.dropStaleAttempt(task)) {
+      tasks.enqueue(task, true);
+    }
   }
 
   /** Early cutoff: commits the stored value with new input versions, and no worker runs. */

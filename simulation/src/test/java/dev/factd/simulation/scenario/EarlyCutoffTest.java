@@ -5,11 +5,13 @@ import static dev.factd.simulation.scenario.TestCluster.createProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
+import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.FunctionVersion;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.VersionedKey;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
 import java.util.List;
 
 /** Asserts exactly which functions run after each kind of change. */
@@ -36,6 +38,28 @@ class EarlyCutoffTest {
     context.catalog.getFactKeys().forEach(context::waitUntilValid);
     List<String> keys = context.cluster.getHistory().getLeasedKeys();
     return keys.subList(earlierCount, keys.size());
+  }
+
+  @SeededTest
+  void readerOfAFailedInputFailsWithoutARun(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      Program.Step check = new Program.FailIf(Key.ofEvidence("rate"), 13);
+      context.defineFact("cost", new Program(TestCluster.FUNCTION, List.of(check), 1_000, 0));
+      context.defineFact("tax", Key.ofFact("cost"));
+      context.defineFact("quote", Key.ofEvidence("fee"), Key.ofFact("cost"), Key.ofFact("tax"));
+      context.startWorker();
+      context.waitUntilValid("quote");
+      int leaseCount = context.cluster.getHistory().getLeasedKeys().size();
+
+      context.putEvidence("rate", 13);
+
+      assertThat(context.waitForStatus("quote", FactStatus.FACT_STATUS_FAILED).getMessage())
+          .startsWith("input cost failed");
+      assertThat(context.cluster.getHistory().getLeasedKeys().stream().skip(leaseCount))
+          .containsOnly("cost");
+      context.putEvidence("rate", 2);
+      context.waitUntilValid("quote");
+    }
   }
 
   @SeededTest

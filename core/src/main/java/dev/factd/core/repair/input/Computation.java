@@ -49,6 +49,10 @@ public record Computation(
     return withInputs(inputs.select(readIndexes));
   }
 
+  public Computation withFirstInputs(int count) {
+    return withInputs(inputs.copyPrefix(count));
+  }
+
   public Computation withoutAnyInput() {
     return withInputs(new InputList());
   }

@@ -1,8 +1,12 @@
 package dev.factd.core.repair.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.InputUpdateOrBuilder;
+import it.unimi.dsi.fastutil.HashCommon;
 
 /** Reduces what a reader inherits from an input to 64 bits, of which the lowest are the status. */
 final class InputFingerprints {
@@ -20,15 +24,14 @@ final class InputFingerprints {
         && update.getStatus() != InputStatus.INPUT_STATUS_BLOCKED) {
       return update.getStatusValue();
     }
-    long hash =
-        Hashing.murmur3_128()
-            .newHasher()
-            .putUnencodedChars(update.getFailureMessage())
-            .putLong(update.getUndefinedFactHash())
-            .putBoolean(update.getAreReadsIncomplete())
-            .putBytes(update.getReads().asReadOnlyByteBuffer())
-            .hash()
-            .asLong();
+    HashFunction fingerprint = Hashing.farmHashFingerprint64();
+    long hash = update.getUndefinedFactHash() + (update.getAreReadsIncomplete() ? 1 : 0);
+    hash =
+        HashCommon.murmurHash3(hash)
+            + fingerprint.hashString(update.getFailureMessage(), UTF_8).asLong();
+    hash =
+        HashCommon.murmurHash3(hash)
+            + fingerprint.hashBytes(update.getReads().toByteArray()).asLong();
     return (hash & ~STATUS_MASK) | update.getStatusValue();
   }
 
