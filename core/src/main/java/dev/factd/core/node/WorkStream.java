@@ -5,6 +5,8 @@ import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.api.Session;
 import dev.factd.core.memory.HeapBudgets;
+import dev.factd.core.repair.worker.ResultList;
+import dev.factd.core.repair.worker.WorkRequests;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.protocol.FunctionOffer;
@@ -12,13 +14,12 @@ import dev.factd.protocol.Limits;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.OutcomeBatch;
 import dev.factd.protocol.ReadRequest;
-import dev.factd.protocol.Result;
-import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.RunStart;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the messages of one worker's stream to this node's shard leaders. */
@@ -46,13 +47,14 @@ final class WorkStream implements Session<WorkRequest> {
     try {
       Requests.require(
           request.hasHello() == (session == null), "hello must be in the first message only");
+      List<ResultList> batches = WorkRequests.readResults(request);
       WorkerSession worker = session != null ? session : openSession(request.getHello());
       worker.recordMessage(loop.getNanoTime());
       if (worker.recordLimits(request)) {
         shards.runOnLeaders(leader -> leader.getRepairs().onCapacityChange(worker));
       }
       request.getStartsList().forEach(start -> routeStart(worker, start));
-      request.getResultsList().forEach(batch -> routeResults(worker, batch));
+      batches.forEach(batch -> routeResults(worker, batch));
       request.getReadsList().forEach(read -> routeRead(worker, read));
     } catch (RequestException e) {
       close();
@@ -74,15 +76,16 @@ final class WorkStream implements Session<WorkRequest> {
     return worker;
   }
 
-  private void routeResults(WorkerSession worker, ResultBatch batch) {
+  private void routeResults(WorkerSession worker, ResultList batch) {
     long byteCount = 0;
-    for (Result result : batch.getResultsList()) {
-      Requests.require(result.getKind() != ResultKind.UNRECOGNIZED, "a result has an unknown kind");
-      byteCount += result.getValue().size() + 128;
+    for (int index = 0; index < batch.getCount(); index++) {
+      Requests.require(
+          batch.moveTo(index).getKind() != ResultKind.UNRECOGNIZED, "a result has an unknown kind");
+      byteCount += batch.getValueLength() + 128;
     }
     ShardReplica replica = shards.getReplica(batch.getShard());
     if (replica == null) {
-      refuseResults(batch);
+      sink.sendResponse(createRefusal(batch));
       return;
     }
     long amount = byteCount + 128;
@@ -103,27 +106,23 @@ final class WorkStream implements Session<WorkRequest> {
   }
 
   /** The facts run again. No value waits in the shard loop's queue meanwhile. */
-  private void discardResults(ShardReplica replica, ResultBatch batch) {
-    int maxValueBytes =
-        batch.getResultsList().stream()
-            .mapToInt(result -> result.getValue().size())
-            .max()
-            .orElse(0);
-    ResultBatch.Builder builder = batch.toBuilder();
-    builder.getResultsBuilderList().forEach(Result.Builder::clearValue);
-    ResultBatch withoutValues = builder.build();
-    replica.runAsLeader(leader -> leader.getRepairs().discardResults(withoutValues, maxValueBytes));
-    refuseResults(batch);
+  private void discardResults(ShardReplica replica, ResultList batch) {
+    WorkResponse refusal = createRefusal(batch);
+    batch.dropValues();
+    replica.runAsLeader(leader -> leader.getRepairs().discardResults(batch));
+    sink.sendResponse(refusal);
   }
 
-  private void refuseResults(ResultBatch batch) {
+  private static WorkResponse createRefusal(ResultList batch) {
     OutcomeBatch.Builder outcomes =
         OutcomeBatch.newBuilder().setShard(batch.getShard()).setTerm(batch.getTerm());
-    for (Result result : batch.getResultsList()) {
-      outcomes.addCounters(result.getCounter()).addOutcomes(Outcome.OUTCOME_NOT_LEADER);
+    for (int index = 0; index < batch.getCount(); index++) {
+      outcomes
+          .addCounters(batch.moveTo(index).getCounter())
+          .addOutcomes(Outcome.OUTCOME_NOT_LEADER);
       outcomes.addVersions(0);
     }
-    sink.sendResponse(WorkResponse.newBuilder().addOutcomes(outcomes).build());
+    return WorkResponse.newBuilder().addOutcomes(outcomes).build();
   }
 
   private void routeStart(WorkerSession worker, RunStart start) {

@@ -3,8 +3,8 @@ package dev.factd.core.repair;
 import dev.factd.core.fact.ClosureView;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.RecordView;
+import dev.factd.core.repair.worker.ResultList;
 import dev.factd.protocol.Outcome;
-import dev.factd.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,7 @@ final class CommitRule {
    * @param lease the unended lease that has the result's token, or null
    * @param nowNanos the granting leader's monotonic time, read after the barrier
    */
-  static Outcome validateToken(@Nullable ActiveLease lease, Result result, long nowNanos) {
+  static Outcome validateToken(@Nullable ActiveLease lease, ResultList result, long nowNanos) {
     if (lease == null) {
       return Outcome.OUTCOME_TOKEN_SUPERSEDED;
     }

@@ -8,6 +8,7 @@ import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.worker.MoveCounter;
+import dev.factd.core.repair.worker.ResultList;
 import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.table.NativeMemory;
@@ -15,8 +16,6 @@ import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.OutcomeBatch;
-import dev.factd.protocol.Result;
-import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkResponse;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -58,15 +57,15 @@ final class ResultValidator {
   }
 
   /** Call only after a barrier and a leadership check that started after {@code arrivalNanos}. */
-  void receiveResults(WorkerSession session, ResultBatch batch, long arrivalNanos) {
+  void receiveResults(WorkerSession session, ResultList batch, long arrivalNanos) {
     OutcomeBatch.Builder outcomes =
         OutcomeBatch.newBuilder().setShard(batch.getShard()).setTerm(batch.getTerm());
     long now = term.loop().getNanoTime();
-    for (int index = 0; index < batch.getResultsCount(); index++) {
+    for (int index = 0; index < batch.getCount(); index++) {
       if (index % PREFETCH_COUNT == 0) {
         prefetchResults(batch, index);
       }
-      Result result = batch.getResults(index);
+      ResultList result = batch.moveTo(index);
       ActiveLease lease = leases.find(batch.getTerm(), result.getCounter());
       Outcome outcome = CommitRule.validateToken(lease, result, now);
       long version = term.log().getNextVersion();
@@ -105,14 +104,14 @@ final class ResultValidator {
   }
 
   /** Starts to load the leases and records of the results from {@code startIndex} on. */
-  private void prefetchResults(ResultBatch batch, int startIndex) {
-    int endIndex = Math.min(batch.getResultsCount(), startIndex + PREFETCH_COUNT);
+  private void prefetchResults(ResultList batch, int startIndex) {
+    int endIndex = Math.min(batch.getCount(), startIndex + PREFETCH_COUNT);
     upcomingHashes.clear();
     for (int index = startIndex; index < endIndex; index++) {
-      upcomingHashes.add(batch.getResults(index).getFactId());
+      upcomingHashes.add(batch.moveTo(index).getFactId());
     }
     for (int index = startIndex; index < endIndex; index++) {
-      ActiveLease lease = leases.find(batch.getTerm(), batch.getResults(index).getCounter());
+      ActiveLease lease = leases.find(batch.getTerm(), batch.moveTo(index).getCounter());
       if (lease != null) {
         NativeMemory.retainLoad(lease.task.hash);
         lease.computation.inputs().prefetch();
@@ -122,9 +121,14 @@ final class ResultValidator {
   }
 
   /** Ends the leases of results that were not admitted, since their worker is done with them. */
-  void discardResults(ResultBatch batch, int maxValueBytes) {
-    for (Result result : batch.getResultsList()) {
-      long now = term.loop().getNanoTime();
+  void discardResults(ResultList batch) {
+    int maxValueBytes = 0;
+    for (int index = 0; index < batch.getCount(); index++) {
+      maxValueBytes = Math.max(maxValueBytes, batch.moveTo(index).getValueLength());
+    }
+    long now = term.loop().getNanoTime();
+    for (int index = 0; index < batch.getCount(); index++) {
+      ResultList result = batch.moveTo(index);
       ActiveLease lease = leases.findLive(batch.getTerm(), result.getCounter(), now);
       if (lease != null && lease.task.hash == result.getFactId()) {
         leases.release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
@@ -137,7 +141,7 @@ final class ResultValidator {
     return 1000 * Math.clamp(reportedMicros, 0, MAX_REPORTED_MICROS);
   }
 
-  private static boolean isCommit(Result result) {
+  private static boolean isCommit(ResultList result) {
     return result.getKind() == ResultKind.RESULT_KIND_COMMIT;
   }
 
@@ -153,7 +157,7 @@ final class ResultValidator {
   /**
    * The function of an ended lease has returned: it frees its slot, and shows how long it takes.
    */
-  private void recordLateResult(long tokenTerm, Result result) {
+  private void recordLateResult(long tokenTerm, ResultList result) {
     Task task = tasks.get(result.getFactId());
     if (task == null || task.history == null || result.getKind() == ResultKind.RESULT_KIND_RENEW) {
       return;
@@ -167,7 +171,8 @@ final class ResultValidator {
   }
 
   /** Answers a result whose lease has ended. A retried commit gets the first one's answer. */
-  private Outcome resolveLateResult(long tokenTerm, Result result, @Nullable FactRecord record) {
+  private Outcome resolveLateResult(
+      long tokenTerm, ResultList result, @Nullable FactRecord record) {
     Outcome cause = leases.findEndCause(tokenTerm, result.getCounter());
     if (cause != null || !isCommit(result)) {
       return Objects.requireNonNullElse(cause, Outcome.OUTCOME_TOKEN_SUPERSEDED);
@@ -183,26 +188,29 @@ final class ResultValidator {
     if (order == 0) {
       return Outcome.OUTCOME_ACCEPTED;
     }
-    return order > 0 && result.getIsRetry()
+    return order > 0 && result.getOtherFields().getIsRetry()
         ? Outcome.OUTCOME_UNKNOWN
         : Outcome.OUTCOME_TOKEN_SUPERSEDED;
   }
 
-  private Outcome applyResult(ActiveLease lease, Result result, long now) {
+  private Outcome applyResult(ActiveLease lease, ResultList result, long now) {
     Computation computation =
-        lease.computation.selectInputs(result.getUnreadIndexesList(), result.getReadOrderList());
+        lease.computation.selectInputs(
+            result.getOtherFields().getUnreadIndexesList(),
+            result.getOtherFields().getReadOrderList());
     switch (result.getKind()) {
       case RESULT_KIND_COMMIT -> {
         lease.task.clearCrashedAttempts();
         lease.task.function.recordComputeTime(toNanos(result.getComputeMicros()));
-        lease.task.function.recordResultSize(result.getValue().size());
+        lease.task.function.recordResultSize(result.getValueLength());
         recordSuccess(lease, now);
         return commitResult(lease, computation, result, now);
       }
       case RESULT_KIND_FAIL -> {
         lease.task.clearCrashedAttempts();
         lease.task.function.recordFailedRunTime(toNanos(result.getComputeMicros()));
-        String message = Ascii.truncate(result.getFailureMessage(), MAX_FAILURE_LENGTH, "...");
+        String message =
+            Ascii.truncate(result.getOtherFields().getFailureMessage(), MAX_FAILURE_LENGTH, "...");
         leases.fail(lease, computation, message, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       }
       case RESULT_KIND_RELEASE -> leases.release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
@@ -220,9 +228,9 @@ final class ResultValidator {
   }
 
   private Outcome commitResult(
-      ActiveLease lease, Computation computation, Result result, long now) {
+      ActiveLease lease, Computation computation, ResultList result, long now) {
     Task task = lease.task;
-    int valueBytes = result.getValue().size();
+    int valueBytes = result.getValueLength();
     if (valueBytes > Limits.MAX_VALUE_BYTES) {
       String message =
           "the value has " + valueBytes + " bytes; the limit is " + Limits.MAX_VALUE_BYTES;

@@ -10,6 +10,7 @@ import dev.factd.core.repair.input.InputResolver;
 import dev.factd.core.repair.input.InputSubscriber;
 import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.FunctionState;
+import dev.factd.core.repair.worker.ResultList;
 import dev.factd.core.repair.worker.WorkerPool;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.wire.PublicationSchedule;
@@ -21,7 +22,6 @@ import dev.factd.protocol.FunctionStatus;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ReadRequest;
-import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.RunStart;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -347,7 +347,7 @@ public final class ShardRepairs {
   }
 
   /** Call only after a barrier and a leadership check that started after {@code arrivalNanos}. */
-  public void receiveResults(WorkerSession session, ResultBatch batch, long arrivalNanos) {
+  public void receiveResults(WorkerSession session, ResultList batch, long arrivalNanos) {
     workers.refreshWorker(session, arrivalNanos);
     long nextVersion = term.log().getNextVersion();
     results.receiveResults(session, batch, arrivalNanos);
@@ -358,8 +358,8 @@ public final class ShardRepairs {
   }
 
   /** Ends the leases of results that were not admitted, and whose values have been removed. */
-  public void discardResults(ResultBatch batch, int maxValueBytes) {
-    results.discardResults(batch, maxValueBytes);
+  public void discardResults(ResultList batch) {
+    results.discardResults(batch);
   }
 
   public void receiveStart(WorkerSession session, RunStart start) {

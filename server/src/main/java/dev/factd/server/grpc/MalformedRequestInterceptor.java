@@ -1,8 +1,11 @@
 package dev.factd.server.grpc;
 
+import com.google.common.io.ByteStreams;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import dev.factd.core.api.MessageDecoder;
+import dev.factd.core.repair.worker.WorkRequests;
+import dev.factd.protocol.WorkRequest;
 import io.grpc.BindableService;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.KnownLength;
@@ -29,6 +32,9 @@ import java.util.Objects;
 final class MalformedRequestInterceptor implements ServerInterceptor {
   /** The parser allocates a buffer of this size for each stream. */
   private static final int STREAM_BUFFER_BYTES = 4096;
+
+  /** Each result of such a request keeps all its bytes in memory. */
+  private static final int MAX_FLAT_WORK_REQUEST_BYTES = 128 << 10;
 
   /** Makes the parse failures of {@code service}'s requests reach this interceptor. */
   static ServerServiceDefinition wrapService(BindableService service) {
@@ -68,8 +74,12 @@ final class MalformedRequestInterceptor implements ServerInterceptor {
           @Override
           public Object parse(InputStream stream) {
             try {
-              return stream instanceof KnownLength && stream.available() < STREAM_BUFFER_BYTES
-                  ? decoder.decodeRequest(stream.readNBytes(stream.available()))
+              int length = stream instanceof KnownLength ? stream.available() : Integer.MAX_VALUE;
+              if (prototype instanceof WorkRequest && length < MAX_FLAT_WORK_REQUEST_BYTES) {
+                return WorkRequests.decode(readBytes(stream, length));
+              }
+              return length < STREAM_BUFFER_BYTES
+                  ? decoder.decodeRequest(readBytes(stream, length))
                   : decoder.decodeRequest(stream);
             } catch (InvalidProtocolBufferException e) {
               return e;
@@ -81,6 +91,12 @@ final class MalformedRequestInterceptor implements ServerInterceptor {
     return ServerMethodDefinition.create(
         method.toBuilder(marshaller, method.getResponseMarshaller()).build(),
         (ServerCallHandler<Object, R>) definition.getServerCallHandler());
+  }
+
+  private static byte[] readBytes(InputStream stream, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    ByteStreams.readFully(stream, bytes);
+    return bytes;
   }
 
   @Override
