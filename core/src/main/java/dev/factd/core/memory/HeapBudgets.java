@@ -32,6 +32,7 @@ public final class HeapBudgets {
   private static final int CACHE_DIVISOR = 8;
   private static final long MIN_CACHE_BYTES = 128 << 10;
   private static final long MAX_CACHE_BYTES = 8 << 20;
+  private static final int MAX_INPUT_COPY_SHARE_COUNT = 4;
   private static final int RESULT_DIVISOR = 32;
   private static final long MAX_RESULT_BYTES = 1L << 30;
   private static final int MAX_SMALL_BATCH_BYTES = 64 << 10;
@@ -75,6 +76,11 @@ public final class HeapBudgets {
    */
   public long getMaxCacheBytes() {
     return Math.clamp(heapBytes / CACHE_DIVISOR / replicaCount, MIN_CACHE_BYTES, MAX_CACHE_BYTES);
+  }
+
+  /** Returns the bytes that a node's copies of other nodes' facts may take. */
+  public long getMaxInputCopyBytes() {
+    return getMaxCacheBytes() * Math.min(replicaCount, MAX_INPUT_COPY_SHARE_COUNT);
   }
 
   /**

@@ -15,6 +15,7 @@ import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.notice.ConsumerRegistry;
 import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.repair.input.InputCopies;
 import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.rollout.RolloutDriver;
@@ -62,6 +63,7 @@ final class Member implements ShardHost, RootListener {
   final MessageRouter router;
   final Heartbeats heartbeats;
   final MemoryReporter memory;
+  private final InputCopies inputCopies;
   final HealthMonitor health;
   final LayoutExchange layoutExchange;
   final ReplicaManager replicas;
@@ -101,6 +103,7 @@ final class Member implements ShardHost, RootListener {
             loop, directory, router::sendMessage, this::getShardCount, random.nextLong());
     this.failureDetector = new FailureDetector(loop, directory, config.deadNodeTimeoutMillis());
     this.memory = new MemoryReporter(this, environment, failureDetector);
+    this.inputCopies = new InputCopies(memory.admission.getBudgets());
     this.root =
         new RootReplica(
             config.nodeId(),
@@ -448,6 +451,11 @@ final class Member implements ShardHost, RootListener {
   @Override
   public NoticeLog createNoticeLog(int shard) {
     return environment.createNoticeLog(shard);
+  }
+
+  @Override
+  public InputCopies getInputCopies() {
+    return inputCopies;
   }
 
   @Override

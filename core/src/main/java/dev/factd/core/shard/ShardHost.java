@@ -6,6 +6,7 @@ import dev.factd.core.fact.FactStore;
 import dev.factd.core.index.ChangeQueue;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.notice.ConsumerRegistry;
+import dev.factd.core.repair.input.InputCopies;
 import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.root.Barrier;
@@ -54,6 +55,8 @@ public interface ShardHost {
   Collection<WorkerSession> getWorkerSessions();
 
   CrashBackoff getCrashBackoff();
+
+  InputCopies getInputCopies();
 
   ConsumerRegistry getConsumers();
 

@@ -14,6 +14,7 @@ import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.notice.NoticeDelivery;
 import dev.factd.core.repair.RepairHost;
 import dev.factd.core.repair.ShardRepairs;
+import dev.factd.core.repair.input.InputCopies;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
@@ -116,6 +117,11 @@ public final class ShardLeader implements LeaderLog.Listener {
     @Override
     public @Nullable FactStore getLocalStore(int otherShard) {
       return replica.host.getLocalStore(otherShard);
+    }
+
+    @Override
+    public InputCopies getInputCopies() {
+      return replica.host.getInputCopies();
     }
 
     @Override

@@ -138,7 +138,7 @@ final class TestCluster implements AutoCloseable {
     return context;
   }
 
-  private static TestCluster startNodes(
+  static TestCluster startNodes(
       long seed, int nodeCount, int replicaCount, int spareNodeCount, int shardCount) {
     return new TestCluster(
         seed,

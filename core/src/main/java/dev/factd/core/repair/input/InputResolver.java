@@ -19,7 +19,7 @@ import dev.factd.core.root.RootRecord;
 import dev.factd.core.root.SystemRecordIndex;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ShardMessage;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,19 +33,10 @@ import org.jspecify.annotations.Nullable;
  * any current copy is the newest.
  */
 public final class InputResolver {
-  private static final int COPY_OVERHEAD_BYTES = 256;
   static final long IMPORT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** The input's leader found {@code record} current at {@code checkedRevision}. */
-  private record Copy(
-      FactRecord record,
-      long checkedRevision,
-      long receivedNanos,
-      @Nullable ImportRefusedException refusal) {
-    long getByteCount() {
-      return record.getBytes().length + (long) COPY_OVERHEAD_BYTES;
-    }
-  }
+  /** This shard lacked the memory for the segments of a copy. */
+  private record Refusal(ImportRefusedException exception, long endNanos) {}
 
   private final LeaderTerm term;
   private final ShardRouter router;
@@ -55,10 +46,9 @@ public final class InputResolver {
   private final InputCursor cursor = new InputCursor();
   private final RecordBuffer localCopy = new RecordBuffer();
   private final ResolvedInput resolved = new ResolvedInput();
-  // Least recently used first.
-  private final Object2ObjectLinkedOpenCustomHashMap<InputRef, Copy> copies =
-      new Object2ObjectLinkedOpenCustomHashMap<>(InputRef.KEY_EQUALITY);
-  private long cachedBytes;
+  // By the hash of the input, oldest first.
+  private final Long2ObjectLinkedOpenHashMap<Refusal> refusals =
+      new Long2ObjectLinkedOpenHashMap<>();
 
   public InputResolver(
       LeaderTerm term, ShardRouter router, DependencyIndex index, MemoryAdmission admission) {
@@ -110,16 +100,16 @@ public final class InputResolver {
   }
 
   private @Nullable ResolvedInput readRemoteCopy(InputCursor input) {
-    Copy copy = copies.getAndMoveToLast(input.toRef());
-    if (copy != null
-        && copy.refusal() != null
-        && term.loop().getNanoTime() - copy.receivedNanos() < IMPORT_RETRY_NANOS) {
-      throw copy.refusal();
+    Refusal refusal = refusals.isEmpty() ? null : refusals.get(input.getHash());
+    if (refusal != null && term.loop().getNanoTime() - refusal.endNanos() < 0) {
+      throw refusal.exception();
     }
+    InputCopies.Copy copy = router.getInputCopies().find(input);
+    // Another shard may have received the copy, so this one may lack its segments.
     return copy != null
-            && copy.refusal() == null
             && term.store().isCurrent(copy.record())
             && !term.evidence().hasDroppedTombstonesAfter(copy.checkedRevision())
+            && importSegments(copy.record().getListedClosure(), _ -> null, false)
         ? resolved.setFact(input, copy.record())
         : null;
   }
@@ -133,7 +123,7 @@ public final class InputResolver {
     if (source != null && record != null) {
       action.accept(record, source.getSegments());
     }
-    Copy copy = copies.get(input);
+    InputCopies.Copy copy = router.getInputCopies().find(new InputCursor().moveTo(input));
     if (copy != null) {
       action.accept(copy.record(), term.store().getSegments());
     }
@@ -159,19 +149,17 @@ public final class InputResolver {
 
   /** Caches a commit from {@code message}. A missing segment makes the copy not current. */
   void addCopy(InputRef input, FactRecord record, ShardMessage message) {
-    ImportRefusedException refusal = null;
+    long now = term.loop().getNanoTime();
+    refusals.remove(input.getHash());
+    while (!refusals.isEmpty() && now - refusals.get(refusals.firstLongKey()).endNanos() >= 0) {
+      refusals.removeFirst();
+    }
     try {
       importSegments(record.getListedClosure(), message);
     } catch (ImportRefusedException e) {
-      refusal = e;
+      refusals.put(input.getHash(), new Refusal(e, now + IMPORT_RETRY_NANOS));
     }
-    Copy copy = new Copy(record, message.getRevision(), term.loop().getNanoTime(), refusal);
-    Copy replaced = copies.putAndMoveToLast(input, copy);
-    cachedBytes += copy.getByteCount() - (replaced == null ? 0 : replaced.getByteCount());
-    // The newest copy stays for its reader, whatever its size.
-    while (copies.size() > 1 && cachedBytes > admission.getBudgets().getMaxCacheBytes()) {
-      cachedBytes -= copies.removeFirst().getByteCount();
-    }
+    router.getInputCopies().add(new InputCopies.Copy(input, record, message.getRevision()));
   }
 
   /** Logs a segment unless this shard has it. */

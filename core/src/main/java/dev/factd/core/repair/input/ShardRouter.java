@@ -18,6 +18,8 @@ public interface ShardRouter {
   /** Returns this node's replica of a shard, if it has one that has caught up. */
   @Nullable FactStore getLocalStore(int shard);
 
+  InputCopies getInputCopies();
+
   /** Sends {@code message} to the leader of its target shard. It may be lost. */
   void sendShardMessage(ShardMessage message);
 }
