@@ -2,6 +2,7 @@ package dev.factd.client;
 
 import com.google.common.primitives.Longs;
 import dev.factd.client.internal.NodeConnection;
+import dev.factd.client.internal.NodeHealth;
 import dev.factd.client.internal.NodeSelector;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.ShardMap;
@@ -29,6 +30,9 @@ final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
   // is a third of the round trip within these bounds. The I/O thread resolves no shorter time.
   private static final long MIN_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** On a congested node, the hold follows the queueing delay, so that messages become fewer. */
+  private static final long MAX_CONGESTED_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private final Map<NodeConnection, LookupStream> streams = new HashMap<>();
 
@@ -118,9 +122,11 @@ final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
 
   @Override
   void sendAttempt(Attempt<PendingLookup> attempt, List<PendingLookup> lookups) {
+    NodeHealth health = attempt.node.getHealth();
     holdNanos =
-        Longs.constrainToRange(
-            attempt.node.getHealth().getRoundTripNanos() / 3, MIN_HOLD_NANOS, MAX_HOLD_NANOS);
+        Math.max(
+            Longs.constrainToRange(health.getRoundTripNanos() / 3, MIN_HOLD_NANOS, MAX_HOLD_NANOS),
+            Math.min(health.getQueueingNanos(), MAX_CONGESTED_HOLD_NANOS));
     streams
         .computeIfAbsent(attempt.node, node -> new LookupStream(this, node))
         .sendAttempt(attempt, lookups);

@@ -145,7 +145,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
       }
       isWaitingForWindow = !window.isOpen();
       if (needsTick()) {
-        tickTask.start();
+        startTick();
       }
     }
   }
@@ -193,7 +193,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
             sendAttempt(attempt, nodeCalls);
           });
     }
-    tickTask.start();
+    startTick();
     return !isDelayed;
   }
 
@@ -257,12 +257,24 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     attemptsByNode.values().removeIf(Set::isEmpty);
     if (!needsTick()) {
       tickTask.stop();
-    } else if (!isWaitingForWindow
-        && retries.isEmpty()
-        && attemptsByNode.size() == 1
-        && attemptsByNode.containsKey(node)) {
-      tickTask.postpone(NodeHealth.MIN_SILENCE_NANOS + node.getHealth().getRoundTripNanos());
+    } else if (awaitsOnlyOneNode() && attemptsByNode.containsKey(node)) {
+      tickTask.postpone(node.getHealth().getAllowedSilenceNanos());
     }
+  }
+
+  /** A read that awaits one responsive node needs no tick before that node counts as silent. */
+  private void startTick() {
+    NodeHealth health =
+        awaitsOnlyOneNode() ? attemptsByNode.keySet().iterator().next().getHealth() : null;
+    if (health != null && health.isResponsive() && !policy.isChange()) {
+      tickTask.startAfter(health.getAllowedSilenceNanos());
+    } else {
+      tickTask.start();
+    }
+  }
+
+  private boolean awaitsOnlyOneNode() {
+    return !isWaitingForWindow && retries.isEmpty() && attemptsByNode.size() == 1;
   }
 
   final void runOnIoThread(Runnable task) {

@@ -17,7 +17,7 @@ public final class NodeHealth {
   static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   // The bounds of the silence after which a node with outstanding requests is probed.
-  public static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long PROBE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
@@ -64,6 +64,9 @@ public final class NodeHealth {
 
   private long roundTripNanos = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /** The lowest latency of a probe. It rises slowly, in case the route has become longer. */
+  private long idleRoundTripNanos = Long.MAX_VALUE / 2;
+
   /**
    * @param probeSender returns whether it sent a probe, which ends in {@link #recordProbeResult}
    * @param changeListener runs when {@link #isResponsive} changes
@@ -89,6 +92,16 @@ public final class NodeHealth {
   /** Returns the usual time of a request that needs only a barrier. */
   public long getRoundTripNanos() {
     return roundTripNanos;
+  }
+
+  /** Returns the part of the round trip that is spent in queues. */
+  public long getQueueingNanos() {
+    return Math.max(0, roundTripNanos - idleRoundTripNanos);
+  }
+
+  /** Returns how long after a request or response {@link #checkProgress} has nothing to do. */
+  public long getAllowedSilenceNanos() {
+    return MIN_SILENCE_NANOS + roundTripNanos;
   }
 
   public void recordRequest(long nowNanos) {
@@ -138,6 +151,7 @@ public final class NodeHealth {
       responseNanos = nowNanos;
       long latencyNanos = nowNanos - probeNanos;
       latencySamples[(int) (sampleCount++ % latencySamples.length)] = latencyNanos;
+      idleRoundTripNanos = Math.min(latencyNanos, idleRoundTripNanos + idleRoundTripNanos / 256);
       // The cap keeps one pause of the node from delaying the detection of the next.
       long cappedNanos = Math.min(latencyNanos, 2 * roundTripNanos + PROBE_MARGIN_NANOS);
       roundTripNanos += (cappedNanos - roundTripNanos) / 4;

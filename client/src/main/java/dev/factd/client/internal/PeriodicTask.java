@@ -36,6 +36,11 @@ public final class PeriodicTask {
   /** Moves the next run to {@code delayNanos} from now, until the next {@link #start}. */
   public void postpone(long delayNanos) {
     stop();
+    startAfter(delayNanos);
+  }
+
+  /** Like {@link #postpone}, but keeps a run that is already scheduled. */
+  public void startAfter(long delayNanos) {
     if (timer == null) {
       isPostponed = true;
       timer = cluster.scheduleCancellable(this::runTask, delayNanos);
