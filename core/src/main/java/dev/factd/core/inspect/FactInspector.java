@@ -108,8 +108,7 @@ public final class FactInspector {
 
   public void explain(String key, Consumer<ExplainResponse> onResponse, Runnable onLeaderStop) {
     long hash = KeyHash.of(KeyHash.FACT, key);
-    repairs.applyDefinitionChange(hash);
-    if (log.isPending(hash)) {
+    if (!repairs.tryApplyDefinitionChange(hash) || log.isPending(hash)) {
       log.afterApplied(() -> explain(key, onResponse, onLeaderStop), onLeaderStop);
       return;
     }

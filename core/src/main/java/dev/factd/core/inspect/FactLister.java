@@ -5,6 +5,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderLog;
+import dev.factd.core.log.LogReservation;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.Pages;
@@ -139,7 +140,7 @@ final class FactLister {
       Function<FactRecord, Dependence> filter,
       ListFactsRequest request,
       ListFactsResponse.Builder page) {
-    repairs.applyDefinitionChange(hash);
+    repairs.applyDefinitionChange(hash, log.reserveWithin(LogReservation.OtherLimit.ROOT_ROW));
     FactRecord record = store.get(hash);
     if (record == null || (log.isPending(hash) && log.getLatest(hash) == null)) {
       return 0;

@@ -1,6 +1,7 @@
 package dev.factd.core.inspect;
 
 import dev.factd.core.fact.FactRecord;
+import dev.factd.core.log.LogReservation;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.RepairState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -27,7 +28,10 @@ public interface RepairView {
       boolean isSettled) {}
 
   /** Logs the root log's last redefinition or delete of the fact, if the shard has not yet. */
-  void applyDefinitionChange(long factHash);
+  void applyDefinitionChange(long factHash, LogReservation reservation);
+
+  /** Like {@link #applyDefinitionChange}. Returns false if the change must wait for room. */
+  boolean tryApplyDefinitionChange(long factHash);
 
   /** Whether each redefinition and delete up to {@code revision} is written to the shard's log. */
   boolean hasLoggedDefinitionChanges(long revision);

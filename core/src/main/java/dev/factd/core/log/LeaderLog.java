@@ -1,6 +1,5 @@
 package dev.factd.core.log;
 
-import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.Pacer;
 import dev.factd.core.fact.FactRecord;
@@ -8,11 +7,11 @@ import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.RecordBuffer;
 import dev.factd.core.fact.RecordView;
 import dev.factd.core.fact.ShardEntry;
-import dev.factd.core.wire.FactAnnotations;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -73,6 +72,7 @@ public final class LeaderLog {
   private final ShardEntry entry = new ShardEntry();
   private final NoticeBatcher notices;
   private final PendingWrites pendingWrites;
+  private final LogReservation reservation;
   private final ArrayDeque<Batch> batchesInFlight = new ArrayDeque<>();
   private Batch openBatch = new Batch();
   private long bytesInFlight;
@@ -95,6 +95,7 @@ public final class LeaderLog {
     this.listener = listener;
     this.pendingWrites = new PendingWrites(store, entry);
     this.notices = new NoticeBatcher(shard, store.getOutbox());
+    this.reservation = new LogReservation(this, term, store, pendingWrites, notices);
     this.flush = new CoalescedTask(loop, this::flushEntry);
     this.awaitedFlushTimer = new CoalescedTask(loop, this::queueFlush);
     this.flushTimer = new CoalescedTask(loop, this::queueFlush);
@@ -128,7 +129,9 @@ public final class LeaderLog {
     return pendingWrites.contains(hash);
   }
 
-  /** Like {@link #isPending}, but false if only {@link #writeAnnotations} is pending. */
+  /**
+   * Like {@link #isPending}, but false if only {@link LogReservation#writeAnnotations} is pending.
+   */
   public boolean hasPendingStatusChange(long hash) {
     return pendingWrites.hasStatusChange(hash);
   }
@@ -158,76 +161,27 @@ public final class LeaderLog {
     return notices.getNextVersion();
   }
 
-  /**
-   * Replaces {@code latest} by a commit with the version {@link #getNextVersion}, and its notice.
-   */
-  public void writeCommit(RecordView latest, RecordView commit) {
-    openEntry();
-    pendingWrites.putCommit(latest, commit);
-    notices.addCommit(commit);
-    onWrite(commit.getHash());
+  /** Returns null while the log is full. The caller then tries again after an entry has applied. */
+  public @Nullable LogReservation tryReserve() {
+    return isFull() ? null : reservation;
   }
 
-  /** Writes a definition or a stale mark, which has no notice. */
-  public void writeFact(RecordView record) {
-    writeRecord(record, true);
+  /** For a write that cannot wait, and whose bytes another limit bounds. */
+  public LogReservation reserveWithin(LogReservation.OtherLimit limit) {
+    Objects.requireNonNull(limit);
+    return reservation;
   }
 
-  /** Replaces the annotations of {@code latest}, which must be stale, and gives it a stale mark. */
-  public void writeAnnotations(FactRecord latest, FactAnnotations annotations) {
-    writeRecord(latest.withAnnotations(annotations), hasPendingStatusChange(latest.getHash()));
-  }
-
-  /** Deletes a fact, with a notice of the root log's {@code revision}. */
-  public void deleteFact(RecordView latest, long revision) {
-    openEntry();
-    pendingWrites.deleteFact(latest.getHash());
-    notices.addDelete(latest, revision);
-    onWrite(latest.getHash());
-  }
-
-  private void writeRecord(RecordView record, boolean changesStatus) {
-    openEntry();
-    pendingWrites.putFact(record, changesStatus);
-    onWrite(record.getHash());
-  }
-
-  private void onWrite(long hash) {
+  void onWrite(long hash) {
     if (!openBatch.isAwaited && listener.isAwaited(hash)) {
       expediteEntry();
     }
   }
 
   /**
-   * Call whenever a fact fails. The first failure after a commit logs a withdrawal, with a new
-   * version and a notice, and returns true. Only a stale commit is withdrawn, so a replica that
-   * lacks the withdrawal finds its own copy stale after a barrier, and never answers VALID.
-   *
-   * @param revision the present revision of the evidence table
+   * Returns the entry that takes the next operation, and arranges for it to be appended. Facts are
+   * written through a {@link LogReservation}.
    */
-  public boolean withdrawFact(long hash, long revision) {
-    FactRecord record = getLatest(hash);
-    if (record == null || !mayBeCached(record) || store.isCurrent(record)) {
-      return false;
-    }
-    FactRecord withdrawn = record.withWithdrawal(getNextVersion());
-    writeRecord(withdrawn, true);
-    notices.addWithdrawal(withdrawn, revision);
-    return true;
-  }
-
-  /** Whether a subscriber may hold a value of the fact, also from a commit that a recovery lost. */
-  private boolean mayBeCached(FactRecord record) {
-    if (record.isWithdrawn()) {
-      // An epoch raises both counters, and ordinary commits raise only the versions.
-      long publicTerm = term + store.getSplitState().termOffset();
-      return RecoveryEpoch.isBetween(record.getVersion(), Math.min(publicTerm, getNextVersion()));
-    }
-    // The key may have had a commit before its present definition.
-    return record.isCommitted() || store.getRecoveryEpoch() > 0;
-  }
-
-  /** Returns the entry that takes the next operation, and arranges for it to be appended. */
   public ShardEntry openEntry() {
     if (entry.getLength() + notices.getByteCount() >= listener.getMaxEntryBytes()) {
       flushEntry();

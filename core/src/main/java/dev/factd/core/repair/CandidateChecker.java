@@ -4,6 +4,7 @@ import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.RecordBuffer;
 import dev.factd.core.fact.RecordView;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.log.LogReservation;
 import dev.factd.core.repair.index.CandidateBatch;
 import dev.factd.core.repair.index.StaleFinder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -65,8 +66,8 @@ final class CandidateChecker {
       switch (batch.getKind()) {
         case DEFINITIONS -> {
           long previousBytes = term.log().getUnappliedBytes();
-          hashes.forEach(definitions::applyDefinitionChange);
-          // A redefinition logs the whole record, with its value.
+          LogReservation reservation = term.log().reserveWithin(LogReservation.OtherLimit.STEP);
+          hashes.forEach(hash -> definitions.applyDefinitionChange(hash, reservation));
           if (term.log().getUnappliedBytes() > previousBytes && term.log().isFull()) {
             budget = 0;
           }

@@ -7,6 +7,7 @@ import dev.factd.core.fact.CommitHeader;
 import dev.factd.core.fact.RecordView;
 import dev.factd.core.inspect.RepairStatistics;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.log.LogReservation;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.memory.MemoryLevel;
 import dev.factd.core.repair.index.DependencyIndex;
@@ -95,7 +96,7 @@ final class CommitWriter {
     if (segment != null) {
       index.addSegment(computeSegmentId(counter), segment);
     }
-    term.log().writeCommit(latest, commit);
+    term.log().reserveWithin(LogReservation.OtherLimit.LEASE).writeCommit(latest, commit);
     if (addedSize.getTotalBytes() > 0) {
       Runnable endStep = () -> admission.endStep(addedSize);
       term.log().addCallback(endStep, endStep);

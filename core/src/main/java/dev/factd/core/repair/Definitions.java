@@ -5,6 +5,7 @@ import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.log.LogReservation;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.repair.input.ShardRouter;
 import dev.factd.core.root.RootRecord;
@@ -48,7 +49,7 @@ public final class Definitions {
   public void onBarrier() {
     hasPassedBarrier = true;
     while (!deferredHashes.isEmpty()) {
-      applyDefinitionChange(deferredHashes.removeFirstLong());
+      applyDefinitionChange(deferredHashes.removeFirstLong(), reserveForRootRow());
     }
   }
 
@@ -58,7 +59,7 @@ public final class Definitions {
   }
 
   /** The response holds once everything written so far has applied. Throws REQUEST_EXPIRED. */
-  public DefineResponse define(DefineRequest request) {
+  public DefineResponse define(DefineRequest request, LogReservation reservation) {
     // Read before the root rows, so that a redefinition in between is applied later.
     long revision = term.evidence().getRevision();
     DefineResponse.Builder response = DefineResponse.newBuilder();
@@ -66,21 +67,21 @@ public final class Definitions {
       long hash = KeyHash.of(KeyHash.FACT, definition.getKey());
       Definition redefinition = term.log().isFull() ? findUnloggedRedefinition(hash) : null;
       if (redefinition != null) {
-        // It would log the whole record. StaleFinder does so once the log has room.
+        // It would log the record. StaleFinder does so once the log has room.
         if (!withoutHints(redefinition).equals(withoutHints(definition))) {
           response.addConflictingKeys(definition.getKey());
         }
         continue;
       }
       // The node loop may have applied a delete since, which must not delete the new fact too.
-      long definitionRevision = Math.max(revision, applyDefinitionChange(hash));
+      long definitionRevision = Math.max(revision, applyDefinitionChange(hash, reservation));
       FactRecord existing = term.log().getLatest(hash);
       if (existing == null) {
         if (wasDeletedAfter(request.getBaseRevision(), hash)) {
           continue; // The call took effect before that delete.
         }
         FactRecord record = term.encoder().create(hash, definition, definitionRevision);
-        replaceFact(record);
+        replaceFact(record, reservation);
         staleFacts.checkFact(record, StaleFinder.DEFINITION_KEY);
         response.setCreatedCount(response.getCreatedCount() + 1);
       } else if (!existing.getDefinition().equals(withoutHints(definition))) {
@@ -130,7 +131,7 @@ public final class Definitions {
       if (term.log().isFull() && record != null && record.getKeyText().equals(key)) {
         continue;
       }
-      applyDefinitionChange(hash);
+      applyDefinitionChange(hash, reserveForRootRow());
       record = term.log().getLatest(hash);
       if (record != null && !record.getKeyText().equals(key)) {
         response.addConflictingKeys(key);
@@ -147,12 +148,12 @@ public final class Definitions {
    * Logs the root log's last redefinition or delete of the fact, if this shard has not yet. Returns
    * its revision, or 0.
    */
-  public long applyDefinitionChange(long hash) {
+  public long applyDefinitionChange(long hash, LogReservation reservation) {
     RootRecord row = term.evidence().getRecord(hash);
     if (row == null || row.valueVersion() == 0) {
       return 0;
     }
-    applyRow(hash, row);
+    applyRow(hash, row, reservation);
     return row.valueVersion();
   }
 
@@ -162,8 +163,22 @@ public final class Definitions {
    */
   public void applyStatusChange(long hash) {
     if (!term.log().isFull() || mayChangeStatus(hash)) {
-      applyDefinitionChange(hash);
+      applyDefinitionChange(hash, reserveForRootRow());
     }
+  }
+
+  /** Like {@link #applyDefinitionChange}. Returns false if the change must wait for room. */
+  public boolean tryApplyDefinitionChange(long hash) {
+    if (term.log().isFull() && findUnloggedRedefinition(hash) != null) {
+      return false;
+    }
+    // A delete or a new fact is no larger than its row.
+    applyDefinitionChange(hash, reserveForRootRow());
+    return true;
+  }
+
+  private LogReservation reserveForRootRow() {
+    return term.log().reserveWithin(LogReservation.OtherLimit.ROOT_ROW);
   }
 
   /** A redefined fact keeps its version and value, and its closure already shows it as stale. */
@@ -180,7 +195,7 @@ public final class Definitions {
         || staleFacts.isFailed(hash);
   }
 
-  private void applyRow(long hash, RootRecord row) {
+  private void applyRow(long hash, RootRecord row, LogReservation reservation) {
     byte[] key = row.key().toByteArray();
     if (router.getShard(InputRef.of(KeyHash.FACT, key)) != term.shard()) {
       return;
@@ -200,23 +215,23 @@ public final class Definitions {
     } else if (!row.isDeleted()) {
       Definition definition = parseDefinition(row);
       if (record != null && record.getDefinitionRevision() < row.deletedRevision()) {
-        deleteFact(record, row.deletedRevision());
+        deleteFact(record, row.deletedRevision(), reservation);
         record = null;
       }
       FactRecord next =
           record == null
               ? term.encoder().create(hash, definition, row.valueVersion())
               : term.encoder().redefine(record, definition, row.valueVersion());
-      replaceFact(next);
+      replaceFact(next, reservation);
       staleFacts.checkFact(next, StaleFinder.DEFINITION_KEY);
     } else if (record != null) {
-      deleteFact(record, row.valueVersion());
+      deleteFact(record, row.valueVersion(), reservation);
     }
   }
 
-  private void deleteFact(FactRecord record, long revision) {
+  private void deleteFact(FactRecord record, long revision, LogReservation reservation) {
     cancelRepair(record.getHash());
-    term.log().deleteFact(record, revision);
+    reservation.deleteFact(record, revision);
   }
 
   private static Definition parseDefinition(RootRecord row) {
@@ -227,9 +242,9 @@ public final class Definitions {
     }
   }
 
-  private void replaceFact(FactRecord record) {
+  private void replaceFact(FactRecord record, LogReservation reservation) {
     cancelRepair(record.getHash());
-    term.log().writeFact(record);
+    reservation.writeFact(record);
   }
 
   private void cancelRepair(long hash) {

@@ -5,6 +5,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.fact.RunOutcomes;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.log.LogReservation;
 import dev.factd.core.memory.MemoryLevel;
 import dev.factd.core.repair.input.FailureMessages;
 import dev.factd.core.table.MemorySize;
@@ -42,14 +43,16 @@ final class OutcomeLog {
         || (task.attempt == null && record.hasValue() && logged.getRunClosure().isEmpty())) {
       return true;
     }
-    if (term.log().isFull()) {
+    LogReservation reservation = term.log().tryReserve();
+    if (reservation == null) {
       return false;
     }
     if (task.hints != null && !createKeySet(record.getInputs()).containsAll(task.hints)) {
       next.clearHints().addAllHints(RunOutcomes.encodeInputs(task.hints));
     }
-    return tryWriteOutcome(task, record, logged, next.build(), MemoryLevel.OUTCOME)
-        || tryWriteOutcome(task, record, logged, shortenOutcome(next), MemoryLevel.FAILURE);
+    return tryWriteOutcome(reservation, task, record, logged, next.build(), MemoryLevel.OUTCOME)
+        || tryWriteOutcome(
+            reservation, task, record, logged, shortenOutcome(next), MemoryLevel.FAILURE);
   }
 
   private boolean isEquivalent(RunOutcome logged, RunOutcome next) {
@@ -86,7 +89,12 @@ final class OutcomeLog {
   }
 
   private boolean tryWriteOutcome(
-      Task task, FactRecord record, RunOutcome logged, RunOutcome next, MemoryLevel level) {
+      LogReservation reservation,
+      Task task,
+      FactRecord record,
+      RunOutcome logged,
+      RunOutcome next,
+      MemoryLevel level) {
     if (next.equals(logged)) {
       return true;
     }
@@ -94,9 +102,8 @@ final class OutcomeLog {
     if (addedBytes > 0 && admission.admitStep(MemorySize.ofRecord(addedBytes), level) != null) {
       return false;
     }
-    term.log()
-        .writeAnnotations(
-            record, record.getAnnotations().toBuilder().clearRunKeys().setOutcome(next).build());
+    reservation.writeAnnotations(
+        record, record.getAnnotations().toBuilder().clearRunKeys().setOutcome(next).build());
     task.record = null;
     return true;
   }

@@ -6,6 +6,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.RunOutcomes;
 import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.log.LogReservation;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.core.wire.FactAnnotations;
@@ -137,7 +138,7 @@ final class Sweeper {
   }
 
   private void markFacts(LongArrayList hashes, TombstoneFinder tombstones, Runnable onDone) {
-    // A mark logs the whole record, with its value.
+    // A mark logs the record, apart from a long value.
     long remainingBytes = host.getMemoryAdmission().getMaxLogBytes();
     for (int count = 0; count < STEP_SIZE && remainingBytes > 0 && !hashes.isEmpty(); count++) {
       long hash = hashes.popLong();
@@ -181,7 +182,8 @@ final class Sweeper {
         && (record.hasStaleMark() || !isAffected(closure, tombstones))) {
       return false;
     }
-    term.log().writeAnnotations(record, next.build());
+    LogReservation reservation = term.log().reserveWithin(LogReservation.OtherLimit.STEP);
+    reservation.writeAnnotations(record, next.build());
     return true;
   }
 

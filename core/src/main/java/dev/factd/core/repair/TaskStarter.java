@@ -8,6 +8,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputCursor;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.log.LogReservation;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.GuardedInputException;
 import dev.factd.core.repair.input.ImportRefusedException;
@@ -104,7 +105,8 @@ final class TaskStarter {
     long keyRevision = Math.max(absentVersion, rowVersion);
     // A row that precedes a recovery is below absentVersion, and the shard may not have logged it.
     if (rowVersion != 0) {
-      definitions.applyDefinitionChange(task.hash);
+      definitions.applyDefinitionChange(
+          task.hash, term.log().reserveWithin(LogReservation.OtherLimit.STEP));
     }
     long functionEntry = FunctionBuckets.getFactEntry(function.getHash(), task.hash);
     // Read before the version, so that a change in between makes the result stale.

@@ -11,6 +11,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.fact.RunOutcomes;
 import dev.factd.core.log.LeaderTerm;
+import dev.factd.core.log.LogReservation;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.input.Computation;
@@ -470,7 +471,10 @@ final class TaskTable {
   }
 
   private void withdrawValue(Task task, long revision) {
-    if (term.log().withdrawFact(task.hash, revision)) {
+    // A failure that a task inherits waits for room in InputWaits.
+    if (term.log()
+        .reserveWithin(LogReservation.OtherLimit.LEASE)
+        .withdrawFact(task.hash, revision)) {
       task.record = null;
     }
   }

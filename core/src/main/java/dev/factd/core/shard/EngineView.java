@@ -4,6 +4,7 @@ import dev.factd.core.fact.FactRecord;
 import dev.factd.core.index.DependentSearch;
 import dev.factd.core.inspect.RepairView;
 import dev.factd.core.inspect.RunReads;
+import dev.factd.core.log.LogReservation;
 import dev.factd.core.lookup.RepairEngine;
 import dev.factd.core.repair.index.StaleFinder;
 import dev.factd.protocol.LookupResult;
@@ -21,8 +22,13 @@ final class EngineView implements RepairEngine, RepairView {
   }
 
   @Override
-  public void applyDefinitionChange(long factHash) {
-    leader.repairs.getDefinitions().applyDefinitionChange(factHash);
+  public boolean tryApplyDefinitionChange(long factHash) {
+    return leader.repairs.getDefinitions().tryApplyDefinitionChange(factHash);
+  }
+
+  @Override
+  public void applyDefinitionChange(long factHash, LogReservation reservation) {
+    leader.repairs.getDefinitions().applyDefinitionChange(factHash, reservation);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.factd.core.shard;
 
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.SplitState;
+import dev.factd.core.log.LogReservation;
 import dev.factd.core.notice.SubscriptionRequests;
 import dev.factd.core.wire.FunctionQuery;
 import dev.factd.core.wire.ShardReply;
@@ -110,14 +111,16 @@ final class RequestServer {
   }
 
   private void serveDefine(DefineRequest request, Consumer<ShardReply.Builder> replier) {
-    if (leader.log.isFull()) {
+    LogReservation reservation = leader.log.tryReserve();
+    if (reservation == null) {
       replier.accept(
           createErrorReply(ErrorCode.ERROR_CODE_OVERLOADED, "shard " + leader.shard + " is busy"));
       return;
     }
     try {
       ShardReply.Builder reply =
-          ShardReply.newBuilder().setDefine(leader.repairs.getDefinitions().define(request));
+          ShardReply.newBuilder()
+              .setDefine(leader.repairs.getDefinitions().define(request, reservation));
       leader.log.afterApplied(() -> replier.accept(reply), () -> refuseRequest(replier));
     } catch (RequestException e) {
       replier.accept(ShardReply.newBuilder().setError(e.getDetail()));

@@ -4,7 +4,6 @@ import static dev.factd.protocol.FactStatus.FACT_STATUS_NOT_FOUND;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +14,7 @@ import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.ExplainRequest;
+import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResult;
@@ -30,7 +30,6 @@ import dev.factd.simulation.client.Job;
 import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +41,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stale facts, leases, results and requests take a bounded part of the heap. */
 class HeapBudgetTest {
@@ -432,9 +430,6 @@ class HeapBudgetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each explain logs its fact's redefinition, even if the log is full",
-      withExceptions = OpenBugException.class)
   void explainOfRedefinedLargeFactsAddsNothingToAFullLog() {
     try (TestCluster context = new TestCluster(1)) {
       List<String> keys = commitLargeFacts(context);
@@ -444,14 +439,18 @@ class HeapBudgetTest {
       context.runFor(100);
       long lastIndex = leader.getLastPosition().index();
 
-      for (String key : keys) {
-        var _ = context.getApi(0).explain(ExplainRequest.newBuilder().setKey(key).build());
-      }
+      List<CompletableFuture<ExplainResponse>> responses =
+          keys.stream()
+              .map(
+                  key -> context.getApi(0).explain(ExplainRequest.newBuilder().setKey(key).build()))
+              .toList();
       context.runFor(100);
 
       long addedCount = leader.getLastPosition().index() - lastIndex;
       context.network.releaseMessages();
-      assertBugIsFixed(() -> assertThat(addedCount).isZero());
+      assertThat(addedCount).isZero();
+      assertThat(responses)
+          .allMatch(response -> context.waitFor(response).getStatus() == FACT_STATUS_STALE);
     }
   }
 
