@@ -14,6 +14,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Five root voters, and planned stops](root-voters.md)
 - [The independent review of the Raft core](raft-review.md)
 - [Rejoin with an old or empty disk](rejoin.md)
+- [One command after a power cycle](trust-disks.md)
 - [Takeover](takeover.md): a shard continues when a second replica fails.
 - [Demotion, empty storage and recovery epochs](identity.md)
 - [Incarnations](incarnations.md)

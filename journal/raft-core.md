@@ -64,8 +64,10 @@ Old and empty disks need the rejoin rule, and are left to the whole-cluster simu
 | A new single voter or a removed leader confirms nothing alone | `quorum-omits-earlier-voters`, `removed-leader-keeps-leading` |
 | A compaction passes a throttled follower, and the window is reset | `window-survives-restart` |
 | Late snapshots and one-way partitions | `stale-snapshot-resets-log`, `pre-vote-ignores-leader`, `leader-skips-quorum-check` |
-
-Torn tails, failed syncs and recreated groups concern the storage and the replica, so the core has no test or mutation for them.
+| A crash during an installation or a reset of the log | `restart-keeps-superseded-log`, `interrupted-reset-ignored` |
+| A snapshot or a bound that outlives its recovery epoch | `late-snapshot-keeps-leader`, `forced-replica-keeps-raised-bound` |
+| Torn tails, damage and failed syncs | `torn-tail-counts-as-damage`, `damage-counts-as-torn-tail`, `failed-sync-not-rewritten` |
+| A replica that is deleted and opened again | `recreated-replica-hides-members` |
 
 ## Remaining
 

@@ -19,30 +19,39 @@ loop, the network and the storage, and has no thread, clock or I/O.
 | The rejoin rule has a timer only while it awaits a reply. | An idle group must cost nearly nothing. |
 | A reply to a position query waits until the term is durable. | A founding voter that has reported a term must not return empty. |
 
-The simulated disk makes writes durable at the end of a sync, and a crash keeps a random prefix of the others, which may end within an append.
-Seeds draw requests of 64 bytes to 1 MiB, which forces reads from the disk, and 200 kB/s to unlimited bandwidth for each group and link.
+## The simulated hardware
+
+| Part | Model |
+| --- | --- |
+| Syncs | One at a time for each replica, as in production. Writes are durable only at its end. |
+| Crash | It keeps a random prefix of the unsynced writes, which may end within an append. The log's checksums turn a torn write into that. |
+| Slow and hung disks | A fault adds a mean delay of 1 to 300 ms to all operations of a node, or blocks them for up to 4.8 s. A disk that hangs for a whole storm is one of the lasting faults. |
+| Links | 200 kB/s to unlimited for each pair of nodes, shared by the entries and the snapshot chunks of all groups. Requests of 64 bytes to 1 MiB force reads from the disk. |
+| Deposed leaders | `RaftConfig.stepDownTimeoutNanos` lets a leader keep its role for 5 s without a majority. Three scenario tests need that, and half of the seeds use it. |
+
+The simulation's own Raft is deleted. A sync used to be as slow as a message, so a faulty network also stalled the disks, and the benchmark in virtual time
+would have counted each sync twice.
+
+## What the seeds found
+
+| Symptom | Cause |
+| --- | --- |
+| A VALID value that no surviving write explained | Not a wrong answer. The next row's error ended the phase, and the oracle then ran without knowing which writes had survived. |
+| "subscription does not exist" after a recovery | A new shard merged two imports; see [bugs/recovery-hides-losses.md](bugs/recovery-hides-losses.md). |
+| A group that never committed after `--trust-disk`, in about 1 seed of 1,000 | The download of one epoch's snapshot ended after its replica had won a later term, and replaced the log under that leader. `ReplicaScheduleTest` found it first. |
+| "no current majority can admit" for ever | The wait was right, but the one node that needed `--trust-disk` did not say so once it had a lower bound. |
+| A shard that waited for a removed node | [A move ended while its source still voted.](bugs/move-ends-with-its-source.md) |
+| Waits that ended with a dependent uncovered | The oracle counted a retried write at the wrong revision. |
+| Three voters where one was expected | The simulated restore dropped the mark of an explicit replica count. |
+| A recovered value from before the last converged write | My hung-disk fault outlasted the end of the faults, which the oracle of recoveries relies on. |
+
+To confirm these causes, I applied only the fixes to the commit on which eight of the seeds had failed. All eight then passed.
+
+I expected the ported scenario tests to need work. Once leaders could keep their role, the rest failed only on narrow margins, which later timing
+changes removed: `StarvationTest.chainCommitsWhileItsManyRatesChangeInTurn` (7.1 s against 7), `HeapBudgetTest.largeFactsAreRedefinedInStepsThatFitTheLog`
+(22 entries against 21) and one case of `VoterChangeTest`. I did not find out why, so they may fail again. `SnapshotMemoryTest` now writes 300 entries, not 150,
+to force its compaction.
 
 ## State of the gate
 
-`FACTD_SIMULATED_RAFT=core` selects the core, for `simulation/run` and the module's tests. CI does not set it.
-
-| Item | State |
-| --- | --- |
-| 1. 100,000 seeds | Seeds 200 to 999: 799 passed, in 96 s on two threads. Seed 377 stalled with "retried calls get no response"; the cause is unknown. On an earlier commit, seed 25 failed the oracle's check of a wait that a function version ends, which was not examined either. |
-| 2. Regression tests with mutations | See the core's own tests. `simulation/mutations` has not run on the core, and `rule-07-no-term-check` patches the old Raft. |
-| 3. Existing tests | 19 of the simulation's 1,086 test cases failed on the first run; see below. |
-| 4. Review | A model that had not written the core read its first version for the rules of the dissertation: votes and terms durable before messages, commits only in the leader's term, a leader that counts itself after its sync, truncation during a sync, joint changes, and snapshots that overtake entries. It found no violation. It did not have the text open. |
-
-| Failing test | Cause |
-| --- | --- |
-| `SnapshotMemoryTest` (3 methods) | The tests need a compaction within 150 small entries. `snapshotEntryCount` was converted at 256 bytes an entry, and now at 100, which leaves 3 of 9 cases failing. |
-| `LaggingEvidenceTest.deposedLeaderWithoutSweepDoesNotReportStaleInputAsValid`, `WithdrawalTest.*DeposedLeader*` (2) | Their set-up needs a leader that keeps its role for seconds without a majority. The core steps down after one election timeout, and ignores `stepDownTimeoutNanos`. |
-| `LargeInputTest.factWithLargeRemoteInputsCommitsAfterFewRuns` | Three runs, where two are allowed. Unexamined. The simulated links report a round trip of 0, which is a suspect. |
-
-## Remaining plan
-
-1. Explain the stall. Give `RaftConfig` a separate timeout for the quorum check, and report round trips in the simulation.
-2. Run the mutations and the 100,000 seeds. Then delete `LegacyReplica` with `Election`, `Follower`, `Replicator`, `MemberChanges`, `Applier` and
-   `RaftLog` in `simulation.consensus`, and merge `CoreReplica` into `Replica`.
-3. Share a link's bandwidth among its groups, and add a fault that hangs one disk. A sync is now as slow as a message, so the benchmark in virtual time would count it twice.
-4. The layer lacks the adapter's early snapshots, which save disk space while a log grows slowly, and it has no unit tests of its own.
+Item 2 holds; [raft-core.md](raft-core.md) lists its mutations. The seeds of item 1 are running.

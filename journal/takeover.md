@@ -55,7 +55,10 @@ a takeover stops a process that a second one has replaced.
 ## Tests
 
 `TakeoverTest` scripts each rule. Every 17th seed of the simulation repeats the sequence under its other faults, and often restarts the survivor on
-a disk from before the takeover.
+a disk from before the takeover. Without the wait for the settled term, the 104th such seed lost a commit.
+
+On nine real processes with 27 shards, a second node failed during a reboot of 15 s. Before, 5 shards repaired nothing for the 60 s of the test. Now the longest
+gap in repairs was 4.9 s, which includes the start of the rebooted node (one run on a loaded machine).
 
 ## Limits
 

@@ -20,6 +20,15 @@ current. Five of the eight nodes were not ready, so a load balancer also took th
 A node is now ready although one of its shards has no leader, if a replica of that shard has been silent for 7 s. Without the delay, a rolling restart
 would go on during a [takeover](takeover.md).
 
+## Result
+
+Nine real processes had 27 shards and 27,000 facts, and one did not return. These are single runs on a loaded machine.
+
+| Missing node | Ready before the command | From the command until every fact is VALID |
+| --- | --- | --- |
+| No root voter | 8 of 8, after 17 s | 11 s |
+| A root voter | None | 18 s |
+
 ## Rejected
 
 By argument only:

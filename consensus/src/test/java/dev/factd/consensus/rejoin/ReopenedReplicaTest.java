@@ -192,6 +192,19 @@ class ReopenedReplicaTest {
     assertThat(host.members.voters()).containsExactly(2, 3);
   }
 
+  @Test
+  void survivorStopsWaitingForAnAcknowledgedEntryThatNoLogHas() {
+    ScriptedHost host = openReplica(0, 4, OLD_MEMBERS, FOUNDING, Set.of(0, 2));
+    openReplica(2, 4, OLD_MEMBERS, FOUNDING, Set.of(0, 2));
+    runRoundsAmong(Set.of(0, 2));
+    host.rejoin.raiseLowerBound(new LogPosition(host.term + 1, 5));
+    assertThat(host.rejoin.isRestored()).isFalse();
+
+    runRoundsAmong(Set.of(0, 2));
+
+    assertThat(host.rejoin.isRestored()).isTrue();
+  }
+
   /** Otherwise a paused survivor would drop the voters that were added since. */
   @Test
   void lateSurvivorDoesNotForceMembersAfterTheEpochHasStarted() {
