@@ -11,6 +11,7 @@ import dev.factd.cli.cluster.InitCommand;
 import dev.factd.cli.cluster.NodeCommand;
 import dev.factd.cli.cluster.ReplicasCommand;
 import dev.factd.cli.cluster.SplitCommand;
+import dev.factd.cli.cluster.UpgradeCommand;
 import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ErrorReporter;
 import dev.factd.cli.common.ExitStatus;
@@ -50,6 +51,7 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       NodeCommand.class,
       ReplicasCommand.class,
+      UpgradeCommand.class,
       SplitCommand.class,
       ServerCommand.class,
       CredentialsCommand.class,

@@ -471,6 +471,13 @@ public final class AsyncFactdClient {
     return changeMembership(ChangeMembershipRequest.newBuilder().setReplicaCount(replicaCount));
   }
 
+  /**
+   * Raises the feature level for ever, if every node runs a release that supports {@code level}.
+   */
+  public CompletableFuture<Topology> raiseFeatureLevel(int level) {
+    return changeMembership(ChangeMembershipRequest.newBuilder().setFeatureLevel(level));
+  }
+
   /** Adds {@code newNode} and starts to remove {@code oldNodeId}, atomically. */
   public CompletableFuture<Topology> replaceNode(int oldNodeId, NodeInfo newNode) {
     return changeMembership(

@@ -339,6 +339,13 @@ public final class FactdClient implements AutoCloseable {
     return cluster.await(() -> asyncClient.setReplicaCount(replicaCount));
   }
 
+  /**
+   * Raises the feature level for ever, if every node runs a release that supports {@code level}.
+   */
+  public Topology raiseFeatureLevel(int level) {
+    return cluster.await(() -> asyncClient.raiseFeatureLevel(level));
+  }
+
   /** Adds {@code newNode} and starts to remove {@code oldNodeId}, atomically. */
   public Topology replaceNode(int oldNodeId, NodeInfo newNode) {
     return cluster.await(() -> asyncClient.replaceNode(oldNodeId, newNode));

@@ -123,8 +123,10 @@ public final class VerifyCommand implements Callable<Integer> {
     // With the default fanout, five nodes need no barrier relay.
     List<String> relayArguments = seed % 4 == 0 ? List.of() : List.of("--relay-fanout=1");
     // With five root voters on five nodes, neither a shard nor most nodes can be in the minority.
+    // A quarter of the seeds does without those faults, unless --faults names them.
     boolean needsThreeVoters =
         replicaCount == 3
+            && (seed % 4 != 0 || faultTypes.size() < FaultType.values().length)
             && (faultTypes.contains(FaultType.SHARD_IN_MINORITY)
                 || faultTypes.contains(FaultType.LARGE_MINORITY));
     List<String> voterArguments = needsThreeVoters ? List.of("--max-root-voters=3") : List.of();
@@ -140,7 +142,10 @@ public final class VerifyCommand implements Callable<Integer> {
         new FaultScheduler(
             faultTypes.stream()
                 .filter(
-                    type -> type != FaultType.LARGE_MINORITY || workload.cluster().nodeCount() > 3)
+                    type ->
+                        type != FaultType.LARGE_MINORITY
+                            || (workload.cluster().nodeCount() > 3
+                                && (needsThreeVoters || replicaCount > 3)))
                 .toList());
 
     LeaseProbe leaseProbe = new LeaseProbe();

@@ -1,6 +1,7 @@
 package dev.factd.core.node;
 
 import dev.factd.core.health.HeartbeatGossip;
+import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.ClusterLayout;
@@ -43,6 +44,7 @@ final class Heartbeats {
             .setIsServing(member.isServing())
             .setIsReady(member.isReady())
             .setIsStopping(member.isStopping())
+            .setMaxFeatureLevel(FeatureLevel.MAX_SUPPORTED)
             .setIsIndexing(
                 !member.shards.getReplicas().stream()
                     .allMatch(

@@ -3,6 +3,7 @@ package dev.factd.core.node;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.factd.core.api.NodeConfig;
+import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.placement.LayoutPlanner;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.ReplicaCounts;
@@ -63,6 +64,7 @@ public final class InitialLayout {
     ClusterLayout.Builder layout =
         ClusterLayout.newBuilder()
             .setGeneration(1)
+            .setFeatureLevel(FeatureLevel.MAX_SUPPORTED)
             .addAllNodes(nodes)
             .setReplicaCount(replicaCount)
             .setMaxRootVoterCount(maxRootVoterCount);

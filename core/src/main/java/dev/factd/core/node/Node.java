@@ -13,6 +13,7 @@ import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.api.Session;
+import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.root.TermHistory;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.PeerMessage;
@@ -367,8 +368,19 @@ public final class Node implements NodeApi {
         request,
         () ->
             calls
-                .callAfterBarrier(() -> member.membershipCalls.startCall(request))
+                .callAfterBarrier(() -> startMembershipCall(request))
                 .thenApplyAsync(_ -> statusReader.buildTopology(), member.loop));
+  }
+
+  private CompletableFuture<Void> startMembershipCall(ChangeMembershipRequest request) {
+    return CompletableFuture.runAsync(
+            () ->
+                FeatureLevel.checkCanRaise(
+                    member.getLayout(),
+                    request.getFeatureLevel(),
+                    id -> member.directory.getHeartbeat(id).getMaxFeatureLevel()),
+            member.loop)
+        .thenCompose(_ -> member.membershipCalls.startCall(request));
   }
 
   @Override

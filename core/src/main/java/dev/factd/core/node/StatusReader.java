@@ -1,6 +1,7 @@
 package dev.factd.core.node;
 
 import dev.factd.core.api.RequestException;
+import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.ClusterLayout;
@@ -46,6 +47,7 @@ final class StatusReader {
             .setFoundingShardCount(layout.getFoundingShardCount())
             .setTargetShardCount(layout.getTargetShardCount())
             .setReplicaCount(layout.getReplicaCount())
+            .setFeatureLevel(layout.getFeatureLevel())
             .addAllLostShards(member.controller.lostShards.listLostShards(layout))
             .addAllNodes(layout.getNodesList())
             .addAllRootVoters(layout.getVotersList())
@@ -82,6 +84,7 @@ final class StatusReader {
                       .setTopology(buildTopology())
                       .setIsReady(member.isReady())
                       .setRelease(Release.VERSION)
+                      .setMaxFeatureLevel(FeatureLevel.MAX_SUPPORTED)
                       .setDegradation(member.health.getReport().getDegradation())
                       .setIsDiskStalled(member.health.isDiskStalled())
                       .setLookups(member.lookups.getStatistics())

@@ -1,6 +1,10 @@
 package dev.factd.core.placement;
 
+import dev.factd.core.api.RequestException;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.protocol.ErrorCode;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The messages and log entries that a cluster may use. A release that adds some takes the next
@@ -11,6 +15,29 @@ public final class FeatureLevel {
   public static final int MAX_SUPPORTED = 0;
 
   private FeatureLevel() {}
+
+  /**
+   * Refuses a raise to {@code level} that would stop a node. A node that goes back to an older
+   * build after this check stops too, so no promise depends on it.
+   *
+   * @param maxLevelFunction returns the highest level that a node supports, or 0 if it is silent
+   */
+  public static void checkCanRaise(
+      ClusterLayout layout, int level, IntUnaryOperator maxLevelFunction) {
+    if (Integer.compareUnsigned(level, layout.getFeatureLevel()) <= 0) {
+      return;
+    }
+    List<Integer> olderIds =
+        Layouts.listNodeIds(layout).stream()
+            .filter(id -> Integer.compareUnsigned(maxLevelFunction.applyAsInt(id), level) < 0)
+            .toList();
+    if (!olderIds.isEmpty()) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+          "the nodes %s are down, or their release lacks feature level %s; start, upgrade or remove them"
+              .formatted(olderIds, Integer.toUnsignedString(level)));
+    }
+  }
 
   /** Throws if this node would have to skip messages or entries of the cluster. */
   public static void checkIsSupported(ClusterLayout layout) {

@@ -36,8 +36,9 @@ public final class MembershipChanges {
         request.hasAdd()
             || request.hasRemove()
             || request.hasShardCount()
-            || request.hasReplicaCount(),
-        "add, remove, shard_count and replica_count are all absent");
+            || request.hasReplicaCount()
+            || request.hasFeatureLevel(),
+        "add, remove, shard_count, replica_count and feature_level are all absent");
     ClusterLayout next = layout;
     if (request.hasRemove()) {
       next = markLeaving(next, request.getRemove());
@@ -56,6 +57,9 @@ public final class MembershipChanges {
     }
     if (request.hasReplicaCount()) {
       next = setReplicaCount(next, request.getReplicaCount());
+    }
+    if (request.getFeatureLevel() > next.getFeatureLevel()) {
+      next = next.toBuilder().setFeatureLevel(request.getFeatureLevel()).build();
     }
     if (next.equals(layout)) {
       return Optional.empty();
