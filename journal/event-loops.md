@@ -70,4 +70,4 @@ a second. Nearly all of the rest is the two ticks that each leader runs every 10
 3. Stop the ticks of an idle leader.
 4. Selectors round timers up to 1 ms, so a short timer costs a second wake-up. Native epoll would avoid that, and was not measured.
 5. The loss of large packets is detected only on the bulk lane, so a group link must time out first. Test that with Raft entries on the links.
-6. Nodes stop at a feature level that they lack, and connect across a range of wire versions. Nothing raises the level yet.
+6. Nodes stop at a feature level that they lack, and connect across a range of wire versions. `factd upgrade finalize` raises the level.

@@ -43,6 +43,13 @@ With 24 nodes in three zones and 72 shards, the planner's layouts have these cou
 
 Ranking the pairs above the source's load gave the same counts, and one more move from three nodes to four. Disjoint triples would have 24 pairs, but a failed node's load would then fall on two others instead of four.
 
+## Rolling upgrades
+
+`factd upgrade finalize` is a membership change that raises the layout's feature level. The node that receives it checks the heartbeats of all members. That check only prevents an outage: a node that lacks the level stops.
+
+One run on three real nodes used two builds that differ only in `FeatureLevel.MAX_SUPPORTED`, under the traffic of `smoke.json` on 4 shared cores. Two nodes upgraded, the command was refused, one went back, all upgraded, and the command succeeded.
+No lookup was refused, and 359,833 operations had no violation. Each stop took 0.8 to 1.2 s. The old build then refused to start. No message depends on a level yet, and neither peak load, faults nor the simulation have run with two levels.
+
 ## Remaining
 
 The cost of five voters for barriers is not measured.
