@@ -384,15 +384,6 @@ public final class FactdClient implements AutoCloseable {
         ScannedFact::getDefinition);
   }
 
-  /**
-   * Like {@link #scanFacts(String)}, and each fact has its last commit unless {@code subscription}
-   * has yet to acknowledge that version. Acknowledge nothing during the scan.
-   */
-  public Iterator<ScannedFact> scanCommits(String subscription, String prefix) {
-    return scanAllShards(
-        ScanFactsRequest.newBuilder().setPrefix(prefix).setSubscription(subscription).build());
-  }
-
   private Iterator<ScannedFact> scanAllShards(ScanFactsRequest request) {
     return Iterators.concat(
         IntStream.range(0, getTopology().getShardsCount())

@@ -15,7 +15,6 @@ import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
-import dev.factd.protocol.ScannedFact;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.worker.Worker;
 import java.nio.file.Files;
@@ -126,10 +125,6 @@ class KafkaSinkTest {
       client.put(topic, copyFromUtf8(value));
       waitForValid(keys);
     }
-    assertThat(client.scanCommits("kafka/" + topic, topic + "/"))
-        .toIterable()
-        .hasSize(20)
-        .allMatch(ScannedFact::getHasPendingNotice);
 
     try (var _ = new Connector(createArguments());
         TopicReader reader = new TopicReader(broker, topic)) {

@@ -15,7 +15,7 @@ import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the Kafka records of facts, in the format that docs/kafka.md describes. */
+/** Builds the Kafka records of facts, in the format that docs/kafka.md describes. Thread-safe. */
 final class FactRecords {
   private static final String CHANGE_HEADER = "factd.change";
   private static final byte[] CHANGED = "changed".getBytes(US_ASCII);
@@ -26,7 +26,6 @@ final class FactRecords {
 
   private final String topic;
   private final int partitionCount;
-  private final StringBuilder text = new StringBuilder();
 
   FactRecords(String topic, int partitionCount) {
     this.topic = topic;
@@ -73,11 +72,14 @@ final class FactRecords {
     return record;
   }
 
-  /** The partition is that of Kafka's default partitioner. */
+  /** Returns the partition that Kafka's default partitioner selects. */
+  int getPartition(byte[] key) {
+    return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
+  }
+
   private ProducerRecord<byte[], byte[]> createRecord(
       byte[] key, byte @Nullable [] value, @Nullable Long timeMillis) {
-    int partition = Utils.toPositive(Utils.murmur2(key)) % partitionCount;
-    return new ProducerRecord<>(topic, partition, timeMillis, key, value);
+    return new ProducerRecord<>(topic, getPartition(key), timeMillis, key, value);
   }
 
   private static byte[] getChange(Notice notice) {
@@ -94,9 +96,8 @@ final class FactRecords {
     return Long.toString(number).getBytes(US_ASCII);
   }
 
-  private byte[] formatInputs(List<VersionedKey> inputs) {
-    text.setLength(0);
-    text.append('[');
+  private static byte[] formatInputs(List<VersionedKey> inputs) {
+    StringBuilder text = new StringBuilder(64 * inputs.size()).append('[');
     for (VersionedKey input : inputs) {
       text.append(text.length() == 1 ? "{" : ",{")
           .append(input.getKind() == KeyKind.KEY_KIND_FACT ? "\"fact\":\"" : "\"evidence\":\"");

@@ -103,7 +103,8 @@ final class SinkTerm implements AutoCloseable {
 
   /** The feed fails if the subscription is replaced meanwhile, and the next term has other ids. */
   private void synchronizeTopic(
-      SinkState.Identity identity, Collection<Long> subscriptionIds, FactRecords records) {
+      SinkState.Identity identity, Collection<Long> subscriptionIds, FactRecords records)
+      throws InterruptedException {
     boolean needsCurrentState = options.isFromCurrentState() || state.getIdentity() != null;
     state.startSynchronization(identity);
     if (needsCurrentState) {
@@ -126,12 +127,12 @@ final class SinkTerm implements AutoCloseable {
       for (Notice notice : batch.getNoticesList()) {
         byte[] key = notice.getKeyBytes().toByteArray();
         if (state.advanceVersion(key, notice.getVersion())) {
-          writer.sendRecord(records.createRecord(key, notice));
+          writer.addNotice(records, key, notice);
         }
       }
       lastBatchesByShard.put(batch.getShard(), batch);
     }
-    if (writer.isInTransaction()) {
+    if (writer.hasRecords()) {
       writer.commitTransaction();
     }
     lastBatchesByShard.values().forEach(feed::acknowledgeBatch);

@@ -5,18 +5,30 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import dev.factd.client.FactdClient;
 import dev.factd.client.RetryableException;
+import dev.factd.protocol.ScanFactsRequest;
+import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.ScannedFact;
+import dev.factd.protocol.ShardMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.Iterator;
+import java.util.Queue;
 import java.util.Set;
-import org.apache.kafka.clients.producer.ProducerRecord;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes a topic equal to the facts as of the subscription's cursor. Use it once. */
 final class Synchronizer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Synchronizer.class);
+  private static final int MAX_PAGE_CALL_COUNT = 8;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private record PageCall(
+      ScanFactsRequest request, CompletableFuture<ScanFactsResponse> response) {}
 
   private final SinkOptions options;
   private final TopicWriter writer;
@@ -30,17 +42,34 @@ final class Synchronizer {
     this.records = records;
   }
 
-  void publishFacts(FactdClient client) {
-    Iterator<ScannedFact> facts = client.scanCommits(options.subscription(), options.prefix());
-    while (hasNextFact(facts)) {
-      ScannedFact fact = facts.next();
-      byte[] key = fact.getDefinition().getKeyBytes().toByteArray();
-      if (fact.hasCommit() || fact.getHasPendingNotice()) {
-        liveKeyHashes.add(hashKey(key));
+  /** Acknowledge nothing meanwhile: a fact whose notice is pending is left to that notice. */
+  void publishFacts(FactdClient client) throws InterruptedException {
+    Queue<ScanFactsRequest> waitingRequests = new ArrayDeque<>();
+    int foundingCount = ShardMap.of(client.getTopology()).foundingCount();
+    for (int shard = 0; shard < foundingCount; shard++) {
+      waitingRequests.add(
+          ScanFactsRequest.newBuilder()
+              .setShard(shard)
+              .setPrefix(options.prefix())
+              .setSubscription(options.subscription())
+              .build());
+    }
+    Queue<PageCall> calls = new ArrayDeque<>();
+    while (!waitingRequests.isEmpty() || !calls.isEmpty()) {
+      while (!waitingRequests.isEmpty() && calls.size() < MAX_PAGE_CALL_COUNT) {
+        ScanFactsRequest request = waitingRequests.remove();
+        calls.add(new PageCall(request, client.async().scanFacts(request)));
       }
-      if (fact.hasCommit()) {
-        sendRecord(records.createRecord(key, FactRecords.parseCommit(fact)));
+      PageCall call = calls.remove();
+      ScanFactsResponse page = awaitPage(call);
+      if (page == null) {
+        waitingRequests.add(call.request());
+        continue;
       }
+      if (page.getNextCursor() != 0) {
+        waitingRequests.add(call.request().toBuilder().setCursor(page.getNextCursor()).build());
+      }
+      page.getFactsList().forEach(this::publishFact);
     }
     writer.commitTransaction();
   }
@@ -62,7 +91,10 @@ final class Synchronizer {
             otherKeys.add(key);
           }
         });
-    otherKeys.forEach(key -> sendRecord(records.createTombstone(key.getBytes(UTF_8))));
+    for (String key : otherKeys) {
+      writer.addTombstone(records, key.getBytes(UTF_8));
+      commitIfFull();
+    }
     LOGGER.info(
         "Topic {} has the current state: {} facts, {} tombstones",
         options.topic(),
@@ -70,21 +102,32 @@ final class Synchronizer {
         otherKeys.size());
   }
 
-  /** Repeats a page through an outage, so that a long scan does not start again. */
-  private boolean hasNextFact(Iterator<ScannedFact> facts) {
-    while (true) {
-      try {
-        return facts.hasNext();
-      } catch (RetryableException e) {
-        LOGGER.warn("The scan waits for factd: {}", e.getMessage());
-        // An open transaction would time out. The commit also shows a fence or an interrupt.
-        writer.commitTransaction();
+  /** Returns null during an outage, so that a long scan repeats only a page. */
+  private static @Nullable ScanFactsResponse awaitPage(PageCall call) throws InterruptedException {
+    try {
+      return call.response().get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RetryableException cause) {
+        LOGGER.warn("The scan waits for factd: {}", cause.getMessage());
+        Thread.sleep(RETRY_DELAY);
+        return null;
       }
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }
   }
 
-  private void sendRecord(ProducerRecord<byte[], byte[]> record) {
-    writer.sendRecord(record);
+  private void publishFact(ScannedFact fact) {
+    byte[] key = fact.getDefinition().getKeyBytes().toByteArray();
+    if (fact.hasCommit() || fact.getHasPendingNotice()) {
+      liveKeyHashes.add(hashKey(key));
+    }
+    if (fact.hasCommit()) {
+      writer.addNotice(records, key, FactRecords.parseCommit(fact));
+      commitIfFull();
+    }
+  }
+
+  private void commitIfFull() {
     if (writer.isTransactionFull()) {
       writer.commitTransaction();
     }

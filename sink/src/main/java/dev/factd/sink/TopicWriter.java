@@ -1,23 +1,37 @@
 package dev.factd.sink;
 
+import dev.factd.protocol.Notice;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
- * Writes records in transactions. After any exception the caller must close it: only the state
- * topic shows whether the transaction was committed.
+ * Collects records, and writes them in transactions. After any exception the caller must close it:
+ * only the state topic shows whether the transaction was committed.
  */
 final class TopicWriter implements AutoCloseable {
   /** A transaction should end long before Kafka's timeout, and before factd's window is full. */
-  private static final int MAX_TRANSACTION_BYTES = 8 << 20;
+  private static final int MAX_TRANSACTION_BYTES = 16 << 20;
 
-  private static final int RECORD_OVERHEAD_BYTES = 200;
+  // Estimates of a record without its value and inputs, and of one input.
+  private static final int RECORD_OVERHEAD_BYTES = 100;
+  private static final int INPUT_BYTES = 50;
+
+  /** Below this size, a hand-off to other threads costs more than it saves. */
+  private static final int MIN_PARALLEL_BYTES = 256 << 10;
 
   private final KafkaProducer<byte[], byte[]> producer;
   private final String stateTopic;
   private final SinkState state;
-  private boolean isInTransaction;
+  // Encoding and compression take most of the time, so each partition has a thread for them.
+  private final Map<Integer, List<Supplier<ProducerRecord<byte[], byte[]>>>> recordsByPartition =
+      new HashMap<>();
   private long transactionBytes;
 
   TopicWriter(KafkaClients clients, String stateTopic, SinkState state) {
@@ -31,32 +45,46 @@ final class TopicWriter implements AutoCloseable {
     producer.initTransactions();
   }
 
-  void sendRecord(ProducerRecord<byte[], byte[]> record) {
-    if (!isInTransaction) {
-      producer.beginTransaction();
-      isInTransaction = true;
-    }
-    byte[] value = record.value();
-    transactionBytes += RECORD_OVERHEAD_BYTES + (value == null ? 0 : value.length);
-    // The commit throws the error of a failed send.
-    var _ = producer.send(record);
+  /** {@code key} is the notice's key in UTF-8. */
+  void addNotice(FactRecords records, byte[] key, Notice notice) {
+    addRecord(records.getPartition(key), () -> records.createRecord(key, notice));
+    transactionBytes += notice.getValue().size() + (long) INPUT_BYTES * notice.getInputsCount();
+  }
+
+  void addTombstone(FactRecords records, byte[] key) {
+    addRecord(records.getPartition(key), () -> records.createTombstone(key));
   }
 
   boolean isTransactionFull() {
     return transactionBytes >= MAX_TRANSACTION_BYTES;
   }
 
-  boolean isInTransaction() {
-    return isInTransaction;
+  boolean hasRecords() {
+    return transactionBytes > 0;
   }
 
   /** Commits the records and the state atomically. */
   void commitTransaction() {
+    producer.beginTransaction();
     SinkState.Encoded encoded = state.takeRecord();
     sendRecord(new ProducerRecord<>(stateTopic, 0, encoded.key(), encoded.value()));
+    StreamSupport.stream(
+            List.copyOf(recordsByPartition.values()).spliterator(),
+            transactionBytes >= MIN_PARALLEL_BYTES)
+        .forEach(records -> records.forEach(record -> sendRecord(record.get())));
     producer.commitTransaction();
-    isInTransaction = false;
+    recordsByPartition.clear();
     transactionBytes = 0;
+  }
+
+  private void addRecord(int partition, Supplier<ProducerRecord<byte[], byte[]>> record) {
+    recordsByPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(record);
+    transactionBytes += RECORD_OVERHEAD_BYTES;
+  }
+
+  private void sendRecord(ProducerRecord<byte[], byte[]> record) {
+    // The commit throws the error of a failed send.
+    var _ = producer.send(record);
   }
 
   /** The next instance aborts an open transaction. */
