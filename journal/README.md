@@ -111,4 +111,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Connectors
 
+- [Limited tokens and the audit log](scoped-tokens.md)
+- [The status page, and HTTP calls between nodes](status-page.md)
 - [The Kafka sink](kafka-sink.md)
+- [The PostgreSQL source](postgres-source.md), with staged writes and guards
