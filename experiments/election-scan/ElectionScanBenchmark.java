@@ -64,10 +64,11 @@ public final class ElectionScanBenchmark {
       return 0;
     }
 
-    /** A change is due at the second tick. */
+    /** A change is due at the eleventh tick. */
     void runUntilIdle() {
-      timer.run();
-      timer.run();
+      for (int tick = 0; tick < 11; tick++) {
+        timer.run();
+      }
       while (!tasks.isEmpty()) {
         tasks.remove().run();
       }

@@ -10,7 +10,7 @@ public final class EvidenceLoader {
   public static long changeKeys(EvidenceTable table, long... hashes) {
     long revision = table.getRevision() + 1;
     RootRecord record =
-        new RootRecord(ByteString.EMPTY, revision, revision, false, ByteString.EMPTY);
+        new RootRecord(ByteString.EMPTY, revision, revision, false, ByteString.copyFromUtf8("2"));
     for (long hash : hashes) {
       table.put(hash, record);
     }
