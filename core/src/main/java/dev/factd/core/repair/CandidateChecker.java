@@ -14,8 +14,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * on to {@link StaleFacts}, and a running repair learns of the change.
  */
 final class CandidateChecker {
-  // Far above the leases of one step, so that few dependents start before their inputs are found.
-  private static final int STEP_SIZE = 1024;
+  // Well above the leases of one step, so that few dependents start before their inputs are found.
+  private static final int STEP_SIZE = 256;
 
   private final LeaderTerm term;
   private final StaleFinder finder;
