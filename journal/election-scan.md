@@ -40,12 +40,14 @@ Eager marks need a hand-off to each follower for each revision, and kept 38 fals
 - **The leader logs a repaired revision** (`RepairWatermark`), and replicas drop the changes up to it unsearched. With a delay of one to two seconds and no watermark,
   the searches took 9% of the engine's samples at the commit peak, and 16% at the write peak. Facts with a stale mark do not hold the watermark back.
 - **A search merges a block's buffer** once searches have read as many buffered words as the block has values.
+- **A step of the leader checks 256 candidates,** not 1,024, which took 4 ms. In virtual time, a storm took as long and sent as many messages.
 - **The keys of one revision visit a shared segment once.** 1,000 keys behind one segment used to visit each dependent 1,000 times.
 
 ## Costs and remaining work
 
 - Every replica indexes each first commit, and the index takes twice as much memory in total. Both work against the targets for load time and memory.
 - A restarted replica builds its index in one pass, of 25 s for 4.4 million facts. If all replicas restart together, repairs wait for that pass, as they did for the scan.
+- Queuing 128 postings, so that their cache misses overlap, gave 7.2 s against 8.2 s in one run. That is within the noise of that machine, and was not kept.
 - A killed leader on `fulwood-one-machine.json` has not been timed.
 
 ## Bug

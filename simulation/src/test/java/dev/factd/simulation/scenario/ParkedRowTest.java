@@ -87,6 +87,8 @@ class ParkedRowTest {
 
   private static String deleteNewFact(TestCluster context) {
     context.defineFact("deleted");
+    // The request has no base revision, so a delayed attempt could follow the delete.
+    context.runFor(2_000);
     context.deleteFact("deleted");
     return "deleted";
   }

@@ -317,7 +317,9 @@ class TaskEvictionTest {
       long revision = context.waitFor(context.getApi(0).write(request)).getRevision();
 
       assertThat(waitForRepairs(context, revision, 1_000).getStaleCount()).isEqualTo(keys.size());
-      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(2 * MAX_TASK_COUNT);
+      assertThat(getLeaderStatus(context).getTaskCount())
+          .isPositive()
+          .isLessThan(2 * MAX_TASK_COUNT);
       idleWorker.close();
       context.startWorker();
       assertThat(waitForRepairs(context, revision, 10_000)).isEqualTo(DONE);
