@@ -41,6 +41,7 @@ would have counted each sync twice.
 | A group that never committed after `--trust-disk`, in about 1 seed of 1,000 | The download of one epoch's snapshot ended after its replica had won a later term, and replaced the log under that leader. `ReplicaScheduleTest` found it first. |
 | "no current majority can admit" for ever | The wait was right, but the one node that needed `--trust-disk` did not say so once it had a lower bound. |
 | A shard that waited for a removed node | [A move ended while its source still voted.](bugs/move-ends-with-its-source.md) |
+| Two leaders in one term | A flaw of the new [takeover](takeover.md#model-check), not of the core. |
 | Waits that ended with a dependent uncovered | The oracle counted a retried write at the wrong revision. |
 | Three voters where one was expected | The simulated restore dropped the mark of an explicit replica count. |
 | A recovered value from before the last converged write | My hung-disk fault outlasted the end of the faults, which the oracle of recoveries relies on. |

@@ -41,13 +41,18 @@ Only the last was built. The others were rejected by argument.
 
 | Configuration | Result | States |
 | --- | --- | --- |
-| 4 entries, 1 restart, 1 grant | Pass | 6,565,188 |
-| 5 entries, no restart, 3 grants | Pass | 1,297,340 |
-| Without any one of six rules | A violation each | |
+| 4 entries, 1 restart, 1 grant | Pass | 10,605,444 |
+| 5 entries, no restart, 3 grants | Pass | 4,561,580 |
+| Without any one of seven rules | A violation each | |
 
 My first design kept the failed voter as a learner, and the model refuted it. The learner got the new configuration before the partner did.
 The survivor then restarted on an old disk, learned that configuration from the learner, and so asked only the partner, which lacked committed
 entries. The first entry now has no learner, and the leader adds it after the commit.
+
+The model missed a second flaw, which one of about 3,500 seeds with overlapping failures found. The survivor stepped down, won the next term with the
+partner's vote, and lost its disk before the partner had any entry. It then took its term only from the voters of the old configuration, and elected the
+other voter in the same term. It now adopts the partner's term too. The model had neither a leader that steps down nor an assertion of one leader for each
+term; with both, it finds this.
 
 The model has three nodes and atomic messages. Two rules rest on argument alone: a restarted replica adopts the pending term, and the barrier before
 a takeover stops a process that a second one has replaced.

@@ -80,6 +80,15 @@ inline append_entry(new_voters, old_voters) {
   last_entry[node] = newest_entry
 }
 
+/* Each leader starts its term with an entry. */
+inline check_term_is_unused() {
+#ifdef TAKEOVER
+  for (other : 1 .. newest_entry) { assert(entry_term[other] != term[node]) }
+#else
+  skip
+#endif
+}
+
 inline elect_leader() {
   select (chosen : 1 .. ALL_NODES);
   FOR_EACH_NODE {
@@ -97,6 +106,7 @@ inline elect_leader() {
      FOR_EACH_NODE { term[other] = (HAS(responders, other) -> best : term[other]) }
      leaders = (leaders & ~responders) | BIT(node);
      assert(best < entry_term[committed_entry] || HAS(prefix[last_entry[node]], committed_entry));
+     check_term_is_unused();
      append_entry(voters[last_entry[node]], outgoing[last_entry[node]])
   :: else
   fi
@@ -181,6 +191,7 @@ inline take_over() {
      term[node] = grant_term;
      leaders = leaders | BIT(node);
      assert(HAS(prefix[last_entry[node]], committed_entry));
+     check_term_is_unused();
      append_entry(BIT(node) | BIT(partner), 0);
      takeover_entries = takeover_entries | BIT(newest_entry)
   :: else
@@ -319,6 +330,12 @@ inline query_positions() {
      }
 #ifdef TAKEOVER
      term[node] = (known_term[node] > term[node] -> known_term[node] : term[node]);
+#ifndef NO_PARTNER_TERM
+     FOR_EACH_NODE {
+       term[node] = (HAS(known_partners[node], other) && term[other] > term[node]
+                     -> term[other] : term[node])
+     }
+#endif
      known_partners[node] = 0; known_term[node] = 0; known_entry[node] = 0;
 #endif
 #ifdef MANY_EMPTY
@@ -446,6 +463,7 @@ end:
 #endif
           ) -> grant_takeover()
        :: newest_entry <= MAX_ENTRY && node == survivor && term[node] < grant_term -> take_over()
+       :: HAS(leaders, node) -> leaders = leaders & ~BIT(node)
        :: is_pending && entry_term[committed_entry] >= grant_term ->
           is_pending = false;
           settled_entry = committed_entry

@@ -724,6 +724,11 @@ public final class Rejoin {
     boolean isOlderLogTrusted = isOlderLogTrusted();
     LogPosition position = isOlderLogTrusted ? LogPosition.EMPTY : getKnownPosition();
     for (QueryRound completedRound : rounds) {
+      // The partner may have elected the survivor again, although no log makes it a voter yet.
+      PositionReply partnerReply = completedRound.getReplies().get(takeover.partnerId());
+      if (takeover.isPending() && partnerReply != null) {
+        term = Math.max(term, partnerReply.state().term());
+      }
       // Only voters count: a learner may hold entries that no possible leader has.
       for (int voter : membership.listAllVoters()) {
         PositionReply reply = completedRound.getReplies().get(voter);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.Takeover;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -203,6 +204,22 @@ class ReopenedReplicaTest {
     runRoundsAmong(Set.of(0, 2));
 
     assertThat(host.rejoin.isRestored()).isTrue();
+  }
+
+  /** Node 0 took over in term 2, and won term 3 with the vote of node 3, which got no entry. */
+  @Test
+  void survivorThatHasForgottenItsTakeoverAdoptsThePartnersTerm() {
+    Members demoted = new Members(List.of(0, 2), List.of());
+    CommittedMembers known = CommittedMembers.createFounding(NEW_MEMBERS);
+    ScriptedHost survivor = openReplica(0, 4, demoted, known, Set.of());
+    survivor.rejoin.updateTakeover(new Takeover(2, 0, 3, 0));
+    openReplica(2, 4, demoted, known, Set.of()).rejoin.trustDisk();
+    openReplica(3, 2, NEW_MEMBERS, known, Set.of()).adoptTerm(3);
+
+    runRoundsAmong(Set.of(0, 2, 3));
+
+    assertThat(survivor.rejoin.mayVote(2, 3, hosts.get(2).lastEntry)).isFalse();
+    assertThat(survivor.rejoin.mayVote(2, 4, hosts.get(2).lastEntry)).isTrue();
   }
 
   /** Otherwise a paused survivor would drop the voters that were added since. */
