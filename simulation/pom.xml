@@ -37,6 +37,13 @@
   </dependencies>
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- One test class at a time for each 10 processors, and at least one. -->
+          <forkCount>0.1C</forkCount>
+        </configuration>
+      </plugin>
       <!-- simulation/run reads target/classpath.txt. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
