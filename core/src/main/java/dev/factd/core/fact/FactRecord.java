@@ -92,6 +92,7 @@ public final class FactRecord extends RecordView {
         .build();
   }
 
+  @Override
   public ByteString getValue() {
     return slice(valueOffset, valueLength);
   }

@@ -1,5 +1,7 @@
 package dev.factd.core.fact;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 
 /**
@@ -8,10 +10,13 @@ import java.util.Arrays;
  */
 public final class RecordBuffer extends RecordView {
   private static final int MAX_CAPACITY = 8192;
+  private static final byte[] EMPTY_CLOSURE = {0, 0};
 
-  private final Closure listedClosure = new Closure(new byte[] {0, 0}, 0);
-  private final InputCursor cursor = new InputCursor();
+  private final Closure listedClosure = new Closure(EMPTY_CLOSURE, 0);
+  private InputCursor cursor = new InputCursor();
   private byte[] buffer;
+  // Whether the bytes are an array of the table, which never changes.
+  private boolean isShared;
 
   public RecordBuffer() {
     super(new byte[256], Dictionary.EMPTY);
@@ -36,6 +41,7 @@ public final class RecordBuffer extends RecordView {
       return false;
     }
     wrap(hash, encoding, recordLength, store.getDictionary());
+    isShared = encoding != buffer;
     return true;
   }
 
@@ -43,9 +49,27 @@ public final class RecordBuffer extends RecordView {
   RecordBuffer wrap(long hash, byte[] encoding, int recordLength, Dictionary words) {
     bytes = encoding;
     dictionary = words;
+    isShared = false;
     parseFields(hash, recordLength);
     listedClosure.wrap(encoding, closureOffset);
     return this;
+  }
+
+  /** Lets go of a record that did not fit into the buffer. Nothing may be read until the next. */
+  void release() {
+    if (isShared) {
+      bytes = buffer;
+      isShared = false;
+      listedClosure.wrap(EMPTY_CLOSURE, 0);
+      cursor = new InputCursor();
+    }
+  }
+
+  @Override
+  public ByteString getValue() {
+    return isShared
+        ? UnsafeByteOperations.unsafeWrap(bytes, valueOffset, valueLength)
+        : ByteString.copyFrom(bytes, valueOffset, valueLength);
   }
 
   @Override

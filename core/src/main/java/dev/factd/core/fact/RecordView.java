@@ -110,6 +110,9 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
   /** Returns a record that no later read changes. */
   public abstract FactRecord toRecord();
 
+  /** Returns a value that no later read changes. */
+  public abstract ByteString getValue();
+
   public final long getHash() {
     return hash;
   }

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the lookups of one connection loop, and after a barrier answers VALID from each current
@@ -62,6 +63,7 @@ final class LocalLookups {
   // The reads whose barrier has completed.
   private final ArrayDeque<Read> readyReads = new ArrayDeque<>();
   private long readyCost;
+  private @Nullable CurrentCopyReader idleReader;
   private List<Read> arrivedReads = new ArrayList<>();
 
   LocalLookups(
@@ -182,8 +184,14 @@ final class LocalLookups {
   }
 
   private void readCopies(List<String> keys, CurrentCopyReader.Visitor visitor) {
-    new CurrentCopyReader(host.evidence(), host.shardMap().get(), host.storeFinder(), keys)
-        .readCopies(visitor);
+    // A result may start another call before this one returns.
+    CurrentCopyReader reader =
+        idleReader != null
+            ? idleReader
+            : new CurrentCopyReader(host.evidence(), host.storeFinder());
+    idleReader = null;
+    reader.readCopies(keys, host.shardMap().get(), visitor);
+    idleReader = reader;
   }
 
   private void failRead(Read read, ErrorDetail error) {

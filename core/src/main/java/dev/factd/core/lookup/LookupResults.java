@@ -1,6 +1,6 @@
 package dev.factd.core.lookup;
 
-import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.RecordView;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
 
@@ -8,7 +8,7 @@ import dev.factd.protocol.LookupResult;
 final class LookupResults {
   private LookupResults() {}
 
-  static LookupResult.Builder createValidResult(FactRecord record) {
+  static LookupResult.Builder createValidResult(RecordView record) {
     return LookupResult.newBuilder()
         .setStatus(FactStatus.FACT_STATUS_VALID)
         .setVersion(record.getVersion())
@@ -16,7 +16,7 @@ final class LookupResults {
   }
 
   /** {@code checkedRevision} was read from the evidence table before the record was checked. */
-  static void addRevisions(LookupResult.Builder result, FactRecord record, long checkedRevision) {
+  static void addRevisions(LookupResult.Builder result, RecordView record, long checkedRevision) {
     result
         .setValidFromRevision(record.getValidatedRevision())
         .setValidThroughRevision(Math.max(checkedRevision, record.getValidatedRevision()));
