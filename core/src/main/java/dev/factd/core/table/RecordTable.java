@@ -7,6 +7,7 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -269,6 +270,7 @@ public final class RecordTable {
   /** The records at one moment. Another thread may write them while the table changes. */
   public final class Snapshot {
     private static final int CHANGE_OVERHEAD_BYTES = 128;
+    private static final int BUFFER_BYTES = 64 << 10;
 
     private final AtomicLong retainedBytes = new AtomicLong();
     // The hashes that changed before they were written, and their unwritten original records.
@@ -292,6 +294,9 @@ public final class RecordTable {
 
     public void writeTo(DataOutputStream output) throws IOException {
       LongList page = new LongArrayList();
+      byte[] cell = new byte[RecordHeap.MAX_CELL_BYTES];
+      // Small records go to the stream together, since each call takes its lock.
+      ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
       long cursor = 0;
       do {
         page.clear();
@@ -299,11 +304,22 @@ public final class RecordTable {
         prefetchAll(page);
         for (int index = 0; index < page.size(); index++) {
           long hash = page.getLong(index);
-          byte[] record = get(hash);
-          if (record != null && !changedHashes.contains(hash)) {
-            writeRecord(output, hash, record);
+          int length = read(hash, cell);
+          byte[] largeRecord = length > cell.length ? get(hash) : null;
+          if (length == 0 || changedHashes.contains(hash)) {
+            continue;
+          }
+          if (largeRecord != null) {
+            flushBuffer(buffer, output);
+            writeRecord(output, hash, largeRecord);
+          } else {
+            if (buffer.remaining() < Long.BYTES + Integer.BYTES + length) {
+              flushBuffer(buffer, output);
+            }
+            buffer.putLong(hash).putInt(length).put(cell, 0, length);
           }
         }
+        flushBuffer(buffer, output);
         writtenCursor = cursor == 0 ? LongTable.TAG_LIMIT : cursor;
         for (Map.Entry<Long, byte[]> original; (original = originals.poll()) != null; ) {
           writeRecord(output, original.getKey(), original.getValue());
@@ -314,6 +330,11 @@ public final class RecordTable {
 
     public void close() {
       openSnapshots.remove(this);
+    }
+
+    private static void flushBuffer(ByteBuffer buffer, DataOutputStream output) throws IOException {
+      output.write(buffer.array(), 0, buffer.position());
+      buffer.clear();
     }
 
     private static void writeRecord(DataOutputStream output, long hash, byte[] record)
