@@ -30,7 +30,8 @@ public final class RecordBuffer extends RecordView {
   boolean readRecord(FactStore store, long hash) {
     int recordLength = store.getTable().read(hash, buffer);
     byte[] encoding = buffer;
-    if (recordLength > buffer.length) {
+    boolean exceedsBuffer = recordLength > buffer.length;
+    if (exceedsBuffer) {
       if (recordLength <= MAX_CAPACITY) {
         buffer = new byte[2 * Integer.highestOneBit(recordLength)];
       }
@@ -41,7 +42,7 @@ public final class RecordBuffer extends RecordView {
       return false;
     }
     wrap(hash, encoding, recordLength, store.getDictionary());
-    isShared = encoding != buffer;
+    isShared = exceedsBuffer;
     return true;
   }
 
