@@ -67,3 +67,7 @@ its warm storms were worse. The cache needs a cluster run in every build, and it
 can be set through `FACTD_JAVA_OPTIONS`.
 
 `SoftMaxHeapSize=3g` was a JVM option at first, and a node with a smaller `-Xmx` then refused to start. `HeapTarget` sets it at run time.
+
+With the repair state off the heap, garbage still filled those 3 GiB. With `SoftMaxHeapSize=1g`, a node of `fulwood-small.json --peak` had 2.1-2.2 GB
+resident instead of 4.3, and commits were no slower (398,000 a second against 326,000; one run each, the second on a busier host). A fixed 1 GiB would make the
+collector run without pause beside large values, which are on the heap. So the target follows the live heap, between 1 GiB and the former value.

@@ -44,9 +44,6 @@ final class MemoryMonitor {
   private final long heapLimitBytes = Runtime.getRuntime().maxMemory();
   private final long directLimitBytes;
   private final long totalBytes = HeapTarget.getTotalMemoryBytes();
-  // An operator's higher soft limit counts only as it is used.
-  private final long softHeapLimitBytes =
-      Math.min(readOption("SoftMaxHeapSize"), HeapTarget.getDefaultBytes());
   private final LiveHeapEstimate liveHeap = new LiveHeapEstimate();
   private volatile boolean isCollecting;
   // When the last requested collection ended.
@@ -83,11 +80,12 @@ final class MemoryMonitor {
     }
     long recordBytes = tableSize.heapBytes() + computePageReserveBytes(tableSize);
     long heapBytes = liveHeap.addSample(otherHeapBytes, System.nanoTime()) + recordBytes;
+    HeapTarget.followLiveHeap(heapBytes);
     long maxHeapBytes = otherHeapBytes + recordBytes;
     long directBytes = directPool.getMemoryUsed();
     long offHeapLimitBytes =
         computeOffHeapLimitBytes(
-            totalBytes - runtimeBytes, heapBytes, softHeapLimitBytes, heapLimitBytes);
+            totalBytes - runtimeBytes, heapBytes, HeapTarget.CEILING_BYTES, heapLimitBytes);
     long lowerLimitBytes = Math.min(directLimitBytes, offHeapLimitBytes);
     double directUtilization = (double) (directBytes + BUFFER_RESERVE_BYTES) / lowerLimitBytes;
     requestCollection(

@@ -34,6 +34,14 @@ class MemoryMonitorTest {
   }
 
   @Test
+  void heapTargetFollowsTheLiveHeapUpToItsCeiling() {
+    assertThat(HeapTarget.computeBytes(100L << 20, 3L << 30)).isEqualTo(1L << 30);
+    assertThat(HeapTarget.computeBytes(768L << 20, 3L << 30)).isEqualTo(2L << 30);
+    assertThat(HeapTarget.computeBytes(8L << 30, 3L << 30)).isEqualTo(3L << 30);
+    assertThat(HeapTarget.computeBytes(0, 256L << 20)).isEqualTo(256L << 20);
+  }
+
+  @Test
   void replacedTableIsFreedWithoutPressureOnTheHeap() {
     MemoryMonitor monitor = new MemoryMonitor(2L << 30);
 
