@@ -333,7 +333,7 @@ public final class RecordTable {
     }
 
     private static void flushBuffer(ByteBuffer buffer, DataOutputStream output) throws IOException {
-      output.write(buffer.array(), 0, buffer.position());
+      output.write(buffer.array(), buffer.arrayOffset(), buffer.position());
       buffer.clear();
     }
 
