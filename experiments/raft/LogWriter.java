@@ -1,8 +1,5 @@
 package dev.factd.raft.storage;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -14,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
- * The product's log with a disk thread like SOFAJRaft's, which writes all queued entries with one
- * fdatasync. Any thread may append.
+ * The product's log with a disk thread that writes all queued entries with one fdatasync. Any
+ * thread may append.
  */
 final class LogWriter {
   static final Disk DISK =
@@ -29,13 +26,13 @@ final class LogWriter {
   private record Request(byte[] payload, CompletableFuture<Void> completion) {}
 
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
-  private final SegmentLogStorage log;
+  private final SegmentLog log;
   private final Runnable syncListener;
   private final Thread diskThread;
 
   /** {@code syncListener} runs on the disk thread after each sync, and may lengthen it. */
   LogWriter(Path directory, Runnable syncListener) throws IOException {
-    log = new SegmentLogStorage(new SegmentLog(DISK, Files.createDirectories(directory), 32 << 20));
+    log = new SegmentLog(DISK, Files.createDirectories(directory), 32 << 20);
     this.syncListener = syncListener;
     diskThread = Thread.ofPlatform().daemon().start(this::writeBatches);
   }
@@ -59,12 +56,10 @@ final class LogWriter {
       while (true) {
         List<Request> batch = new ArrayList<>(List.of(requests.take()));
         requests.drainTo(batch);
-        List<LogEntry> entries = new ArrayList<>();
+        List<LogRecord> entries = new ArrayList<>();
         for (Request request : batch) {
-          LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-          entry.setId(new LogId(log.getLastLogIndex() + entries.size() + 1, 1));
-          entry.setData(ByteBuffer.wrap(request.payload));
-          entries.add(entry);
+          long index = log.getLastLogIndex() + entries.size() + 1;
+          entries.add(new LogRecord(index, 1, LogRecord.DATA, ByteBuffer.wrap(request.payload)));
         }
         log.appendEntries(entries);
         syncListener.run();

@@ -2,7 +2,7 @@
 """Measures the raft module alone, in three processes on loopback. Linux only.
 
 Usage, from the repository root, with JAVA_HOME set:
-  mvn -q -pl raft -am package -DskipTests dependency:build-classpath -Dmdep.outputFile=target/classpath
+  mvn -q -pl experiments -am package -DskipTests dependency:build-classpath -Dmdep.outputFile=target/classpath
   experiments/raft/run.py GROUPS ENTRY_BYTES ENTRIES_IN_FLIGHT|RATE/s [SIGKILL|SIGSTOP]
 """
 
@@ -95,8 +95,8 @@ def measure_failover(process, elections, signal_name):
 
 
 def main():
-    with open("raft/target/classpath") as file:
-        class_path = "raft/target/classes:raft/target/test-classes:" + file.read()
+    with open("experiments/target/classpath") as file:
+        class_path = "experiments/target/classes:" + file.read()
     addresses = [find_free_address() for _ in range(3)]
     reports, elections, processes = queue.Queue(), [], []
     with tempfile.TemporaryDirectory() as directory:
@@ -113,7 +113,7 @@ def main():
                         "-Dslf4j.internal.verbosity=ERROR",
                         "-cp",
                         class_path,
-                        "dev.factd.raft.BenchmarkNode",
+                        "dev.factd.server.runtime.BenchmarkNode",
                         str(node_id),
                         f"{directory}/{node_id}",
                         *sys.argv[1:4],

@@ -35,8 +35,8 @@ public final class MemberSteps {
                 Comparator.comparing((Integer id) -> id == leaderId)
                     .thenComparing(isCaughtUp::test));
     if (leaving.isPresent()) {
-      // SOFAJRaft rejects a log in which a learner is also an outgoing voter, so a demoted voter
-      // becomes a learner in the next step.
+      // No node is both a learner and an outgoing voter, so a demoted voter becomes a learner in
+      // the next step.
       return new Members(subtract(voters, List.of(leaving.get())), learners);
     }
     List<Integer> promoted = joining.stream().filter(isCaughtUp::test).limit(1).toList();

@@ -122,8 +122,6 @@ public final class JavaProcess implements AutoCloseable {
       if (profile == JvmProfile.NODE) {
         builder.environment().putIfAbsent("GLIBC_TUNABLES", JvmProfile.readMallocTunables());
       }
-      // SOFAJRaft takes over SIGUSR2, with which the JVM samples threads for JFR. 26 is SIGVTALRM.
-      builder.environment().putIfAbsent("_JAVA_SR_SIGNUM", "26");
       builder.environment().putAll(variables);
       Process process = builder.start();
       if (!isDetached) {

@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Assembles one {@link Replica} from its loop, its files and the transport. Thread-safe. */
-final class HostedGroup implements LocalReplicas.Group, ReplicaListener {
+final class HostedGroup implements ReplicaListener {
   private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
 
   /** A follower sends no entries, so only another leadership can show that the fault has ended. */
@@ -77,24 +77,21 @@ final class HostedGroup implements LocalReplicas.Group, ReplicaListener {
     }
   }
 
-  @Override
-  public ConsensusGroup getConsensusGroup() {
+  ConsensusGroup getConsensusGroup() {
     return replica;
   }
 
-  @Override
-  public CompletableFuture<Void> stop() {
+  /** Stops without blocking, and completes once the files are released. */
+  CompletableFuture<Void> stop() {
     replica.close();
     return storage.termination;
   }
 
-  @Override
-  public boolean isStopped() {
+  boolean isStopped() {
     return replica.isStopped();
   }
 
-  @Override
-  public long getSyncWaitNanos() {
+  long getSyncWaitNanos() {
     return storage.getSyncWaitNanos();
   }
 

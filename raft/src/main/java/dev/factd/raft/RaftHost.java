@@ -1,22 +1,36 @@
 package dev.factd.raft;
 
+import dev.factd.consensus.CommittedMembers;
+import dev.factd.consensus.ConsensusFactory;
+import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.consensus.rejoin.ReplicaState;
 import dev.factd.consensus.replica.ReplicaLoop;
+import dev.factd.raft.storage.GroupStorage;
 import dev.factd.transport.PeerTransport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ProtocolException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * Runs the replicas of one node on factd's own Raft core, each on the loop of its state machine.
  * Only blocking disk calls leave those loops. See journal/raft-host.md.
  */
-public final class RaftHost extends LocalReplicas<HostedGroup> {
+public final class RaftHost implements ConsensusFactory, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftHost.class);
   private static final ReplicaState EMPTY_STATE =
       new ReplicaState(
@@ -37,6 +51,20 @@ public final class RaftHost extends LocalReplicas<HostedGroup> {
   private final HostContext context;
   private final PeerMonitor peers;
   private final Function<Executor, ReplicaLoop> loopAdapter;
+  private final Path dataDirectory;
+  private final RecoveryOverride startOverride;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final Map<Integer, HostedGroup> groups = new ConcurrentHashMap<>();
+  private final Set<Integer> quarantinedGroupIds = ConcurrentHashMap.newKeySet();
+  private volatile IntPredicate isNodeIgnored = _ -> false;
+
+  // Guarded by this.
+  private final Set<Integer> newGroupIds = new HashSet<>();
+  private final Set<Integer> neverOpenedGroupIds = new HashSet<>();
+  private final Set<Integer> refoundableGroupIds = new HashSet<>();
+  private final Map<Integer, RecoveryOverride> nextOverrides = new HashMap<>();
+  private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
+  private boolean isClosed;
 
   /**
    * Starts to handle its channel of {@code transport}.
@@ -50,11 +78,18 @@ public final class RaftHost extends LocalReplicas<HostedGroup> {
       RaftSettings settings,
       Function<Executor, ReplicaLoop> loopAdapter,
       Consumer<Throwable> fatalErrorHandler) {
-    super(dataDirectory, settings.override(), fatalErrorHandler);
+    this.dataDirectory = dataDirectory;
+    startOverride = settings.override();
+    this.fatalErrorHandler = fatalErrorHandler;
     this.loopAdapter = loopAdapter;
     context =
         new HostContext(
-            dataDirectory, transport, settings, this::isIgnored, groups::size, fatalErrorHandler);
+            dataDirectory,
+            transport,
+            settings,
+            nodeId -> isNodeIgnored.test(nodeId),
+            groups::size,
+            fatalErrorHandler);
     peers =
         new PeerMonitor(
             context, input -> groups.values().forEach(group -> group.submitInput(input)));
@@ -63,34 +98,140 @@ public final class RaftHost extends LocalReplicas<HostedGroup> {
   }
 
   @Override
-  protected HostedGroup startGroup(
-      GroupDefinition definition, RecoveryOverride override, CompletableFuture<?> predecessor) {
+  public synchronized ConsensusGroup openGroup(
+      int groupId,
+      CommittedMembers knownMembers,
+      int preferredLeader,
+      StateMachine stateMachine,
+      Executor executor) {
+    HostedGroup previous = groups.get(groupId);
+    if (isClosed || (previous != null && !previous.isStopped())) {
+      throw new IllegalStateException(
+          "cannot open group " + groupId + (isClosed ? " after close" : " twice"));
+    }
+    // The operator's overrides concern the files at the start, not a replica that moves here later.
+    boolean isNewReplica = previous != null || newGroupIds.contains(groupId);
+    RecoveryOverride defaultOverride = isNewReplica ? RecoveryOverride.NONE : startOverride;
+    RecoveryOverride override = nextOverrides.remove(groupId);
+    if (groupId == 0 && listStoredGroupIds().stream().anyMatch(id -> id != 0)) {
+      // Only an epoch of the root group makes the dependents of a shard's lost facts stale.
+      override = defaultOverride.requireEpoch();
+    }
+    GroupDefinition definition =
+        new GroupDefinition(
+            groupId,
+            knownMembers,
+            preferredLeader,
+            stateMachine,
+            neverOpenedGroupIds.remove(groupId),
+            refoundableGroupIds.remove(groupId));
     HostedGroup group =
-        new HostedGroup(context, definition, loopAdapter.apply(definition.executor()), predecessor);
-    group.start(override, peers);
-    return group;
+        new HostedGroup(
+            context,
+            definition,
+            loopAdapter.apply(executor),
+            previous == null ? deletion : previous.stop());
+    group.start(override == null ? defaultOverride : override, peers);
+    groups.put(groupId, group);
+    return group.getConsensusGroup();
   }
 
   @Override
-  protected Executor getBackgroundThreads() {
-    return context.threads.background;
+  public synchronized void deleteGroup(int groupId) {
+    if (groups.containsKey(groupId)) {
+      throw new IllegalStateException("cannot delete group " + groupId + ", which was opened");
+    }
+    // The recovered layout may lack the move that brought the only surviving copy here.
+    queueRemoval(groupId, startOverride.isActive());
   }
 
   @Override
+  public synchronized void quarantineGroup(int groupId) {
+    HostedGroup previous = groups.remove(groupId);
+    if (previous != null) {
+      deletion = CompletableFuture.allOf(deletion, previous.stop());
+    }
+    queueRemoval(groupId, true);
+  }
+
+  private void queueRemoval(int groupId, boolean shouldKeepCopy) {
+    newGroupIds.add(groupId);
+    deletion =
+        deletion.thenRunAsync(
+            () -> removeFiles(groupId, shouldKeepCopy), context.threads.background);
+  }
+
+  @Override
+  public synchronized void markNewGroup(int groupId) {
+    newGroupIds.add(groupId);
+    neverOpenedGroupIds.add(groupId);
+    ignoreDamagedCopies(groupId);
+  }
+
+  @Override
+  public synchronized void ignoreDamagedCopies(int groupId) {
+    refoundableGroupIds.add(groupId);
+  }
+
+  @Override
+  public List<Integer> listStoredGroupIds() {
+    try {
+      return GroupStorage.listGroupIds(dataDirectory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public synchronized void forceMembersAtOpen(int groupId, Set<Integer> survivorIds) {
+    long clockMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    nextOverrides.put(groupId, new RecoveryOverride(false, survivorIds, clockMicros));
+  }
+
+  private void removeFiles(int groupId, boolean shouldKeepCopy) {
+    try {
+      if (shouldKeepCopy) {
+        GroupStorage.quarantineGroup(dataDirectory, groupId);
+        if (GroupStorage.hasQuarantinedCopy(dataDirectory, groupId)) {
+          quarantinedGroupIds.add(groupId);
+        }
+      } else {
+        GroupStorage.delete(dataDirectory, groupId);
+      }
+    } catch (IOException e) {
+      fatalErrorHandler.accept(e);
+    }
+  }
+
+  /** Returns how long the oldest unfinished sync of a log has been running, or 0. */
+  public long getSyncWaitNanos() {
+    return groups.values().stream().mapToLong(HostedGroup::getSyncWaitNanos).max().orElse(0);
+  }
+
+  /** Returns whether a leader has recently stepped down because its entries were lost. */
   public boolean hasLostEntries() {
     return context.entryLossExpiryNanos - System.nanoTime() > 0;
   }
 
-  /** The loops of the replicas must run until this returns. */
+  /** Drops all later messages from and to the nodes whose ids match {@code condition}. */
+  public void ignoreNodes(IntPredicate condition) {
+    isNodeIgnored = condition;
+  }
+
+  /** Stops all replicas and waits for that. Their loops must run until it returns. */
   @Override
   public void close() {
     peers.close();
-    super.close();
+    synchronized (this) {
+      isClosed = true;
+      deletion.join();
+    }
+    groups.values().stream().map(HostedGroup::stop).toList().forEach(CompletableFuture::join);
     context.threads.close();
   }
 
   void dispatchMessage(int senderId, byte[] payload) {
-    if (isIgnored(senderId)) {
+    if (isNodeIgnored.test(senderId)) {
       return;
     }
     peers.watchPeer(senderId);
@@ -110,7 +251,9 @@ public final class RaftHost extends LocalReplicas<HostedGroup> {
       group.deliverMessage(senderId, message);
     } else if (message instanceof ChunkMessage.Request request) {
       context.chunks.sendChunk(groupId, senderId, request, null);
-    } else if (message instanceof PositionQuery query && group == null && isQuarantined(groupId)) {
+    } else if (message instanceof PositionQuery query
+        && group == null
+        && quarantinedGroupIds.contains(groupId)) {
       // The group's log may have kept a move that the recovered layout lacks. Its restarted voters
       // then wait for this node, which counts as a voter that has lost its disk.
       new GroupNetwork(groupId, context)

@@ -9,8 +9,7 @@ import java.util.function.BooleanSupplier;
  *
  * @param minimumSnapshotLogBytes a snapshot is taken when the log has grown by this much, or by the
  *     raw size of the last snapshot if that is more
- * @param compactionIntervalMillis the time between checks for an early snapshot, and for log
- *     entries that no member needs
+ * @param compactionIntervalMillis the time between checks for an early snapshot
  * @param snapshotBytesPerSecond the rate at which this node downloads snapshots
  * @param isDiskFull fault injection: writes fail while it returns true
  * @param override applies to the replicas that the node has at its start

@@ -6,7 +6,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Runs {@link FaultSchedule} on the real library, which the simulation replaces. */
+/** Runs {@link FaultSchedule} on real files and sockets, which the simulation replaces. */
 class ConvergenceTest {
   private static final int ROUND_COUNT = 6;
 

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.consensus.rejoin.RecoveryOverride;
-import dev.factd.raft.proto.ReplicaProtos.ChunkRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -223,7 +222,7 @@ class DamageTest {
       Path damagedFile = wipeFollowerAfterCompaction(cluster);
       FrameHolder frames = new FrameHolder();
       frames.holdFrames(
-          frame -> frame.getMessage() instanceof ChunkRequest request && request.getOffset() > 0);
+          frame -> frame.message() instanceof ChunkMessage.Request request && request.offset() > 0);
       cluster.frameInterceptor = frames;
       // Each chunk has 5,000 bytes.
       cluster.settings = cluster.settings.withSnapshotBytesPerSecond(100_000);

@@ -1,6 +1,5 @@
 package dev.factd.raft;
 
-import dev.factd.raft.rpc.GroupChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,8 +14,7 @@ final class DelayingNetwork implements Consumer<ReceivedFrame> {
 
   @Override
   public synchronized void accept(ReceivedFrame frame) {
-    Link link =
-        new Link(frame.senderId(), frame.getReceiverId(), GroupChannel.isBulk(frame.getMessage()));
+    Link link = new Link(frame.senderId(), frame.getReceiverId(), frame.isBulk());
     List<ReceivedFrame> queue = pausedLinks.get(link);
     if (queue == null) {
       frame.deliver();

@@ -3,8 +3,6 @@ package dev.factd.raft;
 import static dev.factd.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.NodeManager;
-import com.alipay.sofa.jraft.util.Describer;
 import dev.factd.consensus.Members;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -102,14 +100,12 @@ final class FaultSchedule {
       }
       output.printf(
           Locale.ROOT,
-          "node %d has %d values; %s%n",
+          "node %d has %d values; %s; %s%n",
           nodeId,
           running.state().getValues().size(),
-          running.group().describeRecovery());
+          running.group().describeRecovery(),
+          cluster.readCore(nodeId, core -> core == null ? null : core.readState()));
     }
-    NodeManager.getInstance()
-        .getNodesByGroupId("group-" + cluster.groupId)
-        .forEach(node -> node.describe(new Describer.DefaultPrinter(output)));
     return text.toString();
   }
 

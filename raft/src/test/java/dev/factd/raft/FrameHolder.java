@@ -2,46 +2,38 @@ package dev.factd.raft;
 
 import static dev.factd.raft.TestCluster.await;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
-import com.google.protobuf.Message;
-import dev.factd.raft.proto.ReplicaProtos.CallQuery;
+import dev.factd.consensus.raft.RaftMessage.AppendRequest;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Withholds chosen frames, so that a test fixes their order. Thread-safe. */
 final class FrameHolder implements Consumer<ReceivedFrame> {
-  private final Map<Long, ReceivedFrame> requestsByCallId = new LinkedHashMap<>();
   private final List<ReceivedFrame> heldFrames = new ArrayList<>();
-  private final Set<Long> heldCallIds = new HashSet<>();
+  private final List<ReceivedFrame> receivedFrames = new ArrayList<>();
   private Predicate<ReceivedFrame> shouldHold = _ -> false;
 
   @Override
-  public synchronized void accept(ReceivedFrame received) {
-    long callId = received.frame().callId();
-    if (received.getMessage() instanceof CallQuery
-        || received.getMessage() instanceof ErrorResponse) {
-      // These would follow the held frame on its lane.
-      if (!heldCallIds.contains(callId)) {
-        received.deliver();
-      }
-      return;
+  public synchronized void accept(ReceivedFrame frame) {
+    receivedFrames.add(frame);
+    if (shouldHold.test(frame)) {
+      heldFrames.add(frame);
+    } else if (!isProbeBehindHeldEntries(frame)) {
+      frame.deliver();
     }
-    if (!received.frame().isResponse()) {
-      requestsByCallId.put(callId, received);
-    }
-    if (shouldHold.test(received)) {
-      heldFrames.add(received);
-      heldCallIds.add(callId);
-    } else {
-      received.deliver();
-    }
+  }
+
+  /** Such a probe would follow the entries on their lane. The leader repeats it. */
+  private boolean isProbeBehindHeldEntries(ReceivedFrame frame) {
+    return frame.message() instanceof AppendRequest request
+        && request.entries().isEmpty()
+        && isHolding(
+            held ->
+                held.senderId() == frame.senderId()
+                    && held.getReceiverId() == frame.getReceiverId()
+                    && !held.getEntries().isEmpty());
   }
 
   synchronized void holdFrames(Predicate<ReceivedFrame> condition) {
@@ -66,17 +58,12 @@ final class FrameHolder implements Consumer<ReceivedFrame> {
   /** Drops the held frames, and holds no more. */
   synchronized void dropFrames() {
     heldFrames.clear();
-    heldCallIds.clear();
     shouldHold = _ -> false;
   }
 
-  /** Returns the request of the call that {@code received} belongs to. */
-  synchronized Message getRequest(ReceivedFrame received) {
-    return requestsByCallId.get(received.frame().callId()).getMessage();
-  }
-
-  synchronized long countCalls(Predicate<ReceivedFrame> requestCondition) {
-    return requestsByCallId.values().stream().filter(requestCondition).count();
+  /** Returns the matching frames that have arrived so far, held or not. */
+  synchronized List<ReceivedFrame> listFrames(Predicate<ReceivedFrame> condition) {
+    return receivedFrames.stream().filter(condition).toList();
   }
 
   private synchronized Optional<ReceivedFrame> pollFrame(Predicate<ReceivedFrame> condition) {

@@ -3,8 +3,8 @@ package dev.factd.raft;
 import static dev.factd.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.raft.RaftMessage.AppendRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A member answers heartbeats and probes, but gets no entries. */
+/** A member answers heartbeats, but gets no entries. */
 class LaggingMemberTest {
   @TempDir Path directory;
   private final FrameHolder frames = new FrameHolder();
@@ -51,9 +51,11 @@ class LaggingMemberTest {
       LongAccumulator maxRequestBytes = new LongAccumulator(Math::max, 0);
       cluster.frameInterceptor =
           frame -> {
-            if (frame.getMessage() instanceof AppendEntriesRequest request) {
-              maxRequestBytes.accumulate(request.getData().size());
-            }
+            maxRequestBytes.accumulate(
+                frame.getEntries().stream()
+                    .filter(entry -> entry.payload() != null)
+                    .mapToLong(entry -> entry.payload().length)
+                    .sum());
             frame.deliver();
           };
       cluster.startVoters();
@@ -69,10 +71,10 @@ class LaggingMemberTest {
     }
   }
 
-  /** The node has one replica, whose committed requests may take 1/32 of a small heap. */
+  /** The node has one replica, whose committed requests may take 1/32 of the heap, and 9 MiB. */
   @ParameterizedTest
-  @CsvSource({"64, 1048576, 2", "64, 100000, 21", "64, 100, 9", "2048, 100000, 9"})
-  void bytesLimitTheRequestsToALaggingFollowerOnASmallHeap(
+  @CsvSource({"64, 1048576, 2", "64, 100000, 21", "2048, 100000, 95"})
+  void bytesLimitTheRequestsToALaggingFollower(
       long heapMib, int valueBytes, int expectedRequestCount) throws Exception {
     try (TestCluster cluster = startCluster(heapMib << 20)) {
       Set<Long> requestIndexes = holdEntriesTo(2);
@@ -124,7 +126,7 @@ class LaggingMemberTest {
     }
   }
 
-  /** The leader delays the responses of more than three learners, so each lags under load. */
+  /** The leader sends learners their entries in batches, so each lags under load. */
   @Test
   void oneOfManyLearnersIsPromotedWhileEntriesCommit() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 1)) {
@@ -199,15 +201,15 @@ class LaggingMemberTest {
     return cluster;
   }
 
-  /** Returns a live set of the held requests' {@code prevLogIndex} values. */
+  /** Returns a live set of the held requests' previous indexes. */
   private Set<Long> holdEntriesTo(Integer... nodeIds) {
     Set<Long> requestIndexes = ConcurrentHashMap.newKeySet();
     frames.holdFrames(
         frame -> {
           if (List.of(nodeIds).contains(frame.getReceiverId())
-              && frame.getMessage() instanceof AppendEntriesRequest request
-              && request.getEntriesCount() > 0) {
-            requestIndexes.add(request.getPrevLogIndex());
+              && frame.message() instanceof AppendRequest request
+              && !request.entries().isEmpty()) {
+            requestIndexes.add(request.previous().index());
             return true;
           }
           return false;

@@ -46,7 +46,7 @@ class LargeFrameLossTest {
               frame.deliver();
             }
           };
-      LocalReplicas<?> faultyNode = cluster.getNode(0).node().consensus;
+      RaftHost faultyNode = cluster.getNode(0).node().consensus;
       // An unrelated election may end a term of node 0 before it has detected the loss.
       while (!faultyNode.hasLostEntries()) {
         cluster.moveLeadership(0);
@@ -89,7 +89,7 @@ class LargeFrameLossTest {
   }
 
   private static boolean isLarge(ReceivedFrame frame) {
-    return frame.getMessage().getSerializedSize() > MAX_FRAME_BYTES;
+    return frame.byteCount() > MAX_FRAME_BYTES;
   }
 
   /** Returns whether the leader steps down before it loses {@link #MAX_LOST_FRAME_COUNT} frames. */

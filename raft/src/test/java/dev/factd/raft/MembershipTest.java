@@ -5,17 +5,17 @@ import static dev.factd.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.raft.RaftMessage.AppendReply;
+import dev.factd.consensus.raft.RaftMessage.AppendRequest;
+import dev.factd.consensus.raft.RaftMessage.Heartbeat;
+import dev.factd.consensus.raft.RaftMessage.HeartbeatReply;
+import dev.factd.consensus.raft.RaftMessage.VoteRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,11 +83,7 @@ class MembershipTest {
       List<ConsensusGroup> groups =
           Stream.of(0, 1, 2).map(id -> cluster.getNode(id).group()).toList();
       assertThat(groups).allMatch(group -> group.listOutgoingVoters().isEmpty());
-      frames.holdFrames(
-          frame ->
-              frame.getMessage() instanceof AppendEntriesRequest request
-                  && request.getEntriesList().stream()
-                      .anyMatch(entry -> entry.getOldPeersCount() > 0));
+      frames.holdFrames(ReceivedFrame::hasJointEntry);
       Members target = new Members(List.of(0, 1), List.of(2));
 
       await()
@@ -194,10 +190,10 @@ class MembershipTest {
     // Node 1 starts to remove node 0 and loses its leadership. Node 0 continues the change.
     frames.holdFrames(
         frame ->
-            switch (frame.getMessage()) {
-              case AppendEntriesResponse _ -> frame.senderId() == 0;
-              case RequestVoteRequest _ -> frame.senderId() == 1;
-              case AppendEntriesRequest _ ->
+            switch (frame.message()) {
+              case AppendReply _, HeartbeatReply _ -> frame.senderId() == 0;
+              case VoteRequest _ -> frame.senderId() == 1;
+              case AppendRequest _, Heartbeat _ ->
                   hasSingleVoterEntry(frame)
                       || frames.isHolding(MembershipTest::hasSingleVoterEntry);
               default -> false;
@@ -212,12 +208,7 @@ class MembershipTest {
   }
 
   private static boolean hasSingleVoterEntry(ReceivedFrame frame) {
-    return hasEntry(frame, entry -> entry.getPeersCount() == 1 && entry.getOldPeersCount() == 0);
-  }
-
-  private static boolean hasEntry(ReceivedFrame frame, Predicate<EntryMeta> condition) {
-    return frame.getMessage() instanceof AppendEntriesRequest request
-        && request.getEntriesList().stream().anyMatch(condition);
+    return frame.hasMembership(membership -> membership.listAllVoters().size() == 1);
   }
 
   @ParameterizedTest
@@ -238,9 +229,7 @@ class MembershipTest {
       cluster.openGroup(0, cluster.getNode(0).node());
       cluster.commitValues(10, 100);
 
-      Predicate<ReceivedFrame> hasJointEntry =
-          frame -> hasEntry(frame, entry -> entry.getOldPeersCount() > 0);
-      frames.holdFrames(hasJointEntry);
+      frames.holdFrames(ReceivedFrame::hasJointEntry);
       await()
           .until(
               () -> {

@@ -5,13 +5,12 @@ import static dev.factd.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.RecoveryEpoch;
+import dev.factd.consensus.raft.RaftMessage;
 import dev.factd.consensus.rejoin.RecoveryOverride;
-import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,8 +19,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -239,22 +236,12 @@ class RejoinTest {
               .withOverride(new RecoveryOverride(false, Set.of(0), CLOCK_MICROS))
               .withDiskFull(
                   () -> {
-                    if (Thread.currentThread().getName().startsWith("raft-io")) {
+                    if (SnapshotBlocker.isSnapshotWrite()) {
                       await().pollDelay(Duration.ofMillis(300)).until(() -> true);
                     }
                     return false;
                   });
       cluster.startNodes(0);
-      // The executor then runs the request for the epoch and the regular capture without a gap.
-      TestCluster.Running running = cluster.getNode(0);
-      running
-          .node()
-          .executor
-          .execute(
-              () ->
-                  await()
-                      .during(Duration.ofMillis(300))
-                      .until(() -> running.group().getAppliedIndex() > 30));
 
       await()
           .failFast(() -> !cluster.fatalErrors.isEmpty())
@@ -287,7 +274,7 @@ class RejoinTest {
     }
   }
 
-  /** The learner's clock is later, so it ends the term of the voter's queued epoch. */
+  /** The learner's clock is later, so it ends the term of the epoch that the voter is writing. */
   @Test
   void epochThatStartsAfterALaterElectionReachesTheLearner() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3)) {
@@ -298,29 +285,18 @@ class RejoinTest {
       cluster.crashNodes(3);
       cluster.commitValues(1, 100);
       cluster.waitForConvergence();
-      long lastIndex = cluster.getNode(0).group().getAppliedIndex();
       cluster.crashNodes(0, 1, 2);
       cluster.frameInterceptor =
           frame -> {
-            if (!(frame.getMessage() instanceof AppendEntriesRequest)) {
+            if (!(frame.message() instanceof RaftMessage)) {
               frame.deliver();
             }
           };
-      cluster.settings =
-          cluster.settings.withOverride(new RecoveryOverride(false, Set.of(0, 3), CLOCK_MICROS));
-      cluster.startNodes(0);
-      CompletableFuture<Void> replay = new CompletableFuture<>();
-      cluster.getNode(0).node().executor.execute(replay::join);
-      try {
-        cluster.settings =
-            cluster.settings.withOverride(
-                new RecoveryOverride(false, Set.of(0, 3), CLOCK_MICROS + 50_000));
-        cluster.startNodes(3);
-        await().until(() -> cluster.getNode(0).group().getAppliedIndex() > lastIndex);
+      try (SnapshotBlocker snapshots = new SnapshotBlocker(cluster)) {
+        snapshots.startNode(0, new RecoveryOverride(false, Set.of(0, 3), CLOCK_MICROS));
+        snapshots.startNode(3, new RecoveryOverride(false, Set.of(0, 3), CLOCK_MICROS + 50_000));
+        await().until(() -> snapshots.blockedNodeIds.contains(0));
         cluster.frameInterceptor = ReceivedFrame::deliver;
-        await().until(() -> cluster.getNode(3).group().getAppliedIndex() > lastIndex + 1);
-      } finally {
-        replay.complete(null);
       }
 
       cluster.commitValues(1, 100);
@@ -329,7 +305,7 @@ class RejoinTest {
     }
   }
 
-  /** Two leaders commit their first entries while no state machine has replayed the log. */
+  /** Two leaders commit their first entries while no epoch's snapshot has been written. */
   @Test
   void epochOfAnEndedTermDoesNotSupersedeThatOfTheNextLeader() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3)) {
@@ -338,44 +314,13 @@ class RejoinTest {
       cluster.commitValues(10, 100);
       cluster.waitForConvergence();
       cluster.crashNodes(0, 1, 2);
-      cluster.settings =
-          cluster.settings.withOverride(
-              new RecoveryOverride(false, Set.copyOf(nodeIds), CLOCK_MICROS));
-      cluster.frameInterceptor = _ -> {};
-      cluster.startVoters();
-      CompletableFuture<Void> replay = new CompletableFuture<>();
-      nodeIds.forEach(nodeId -> cluster.getNode(nodeId).node().executor.execute(replay::join));
-      // A leader sends a commit notice when it queues its epoch.
-      Set<Integer> leaderIds = ConcurrentHashMap.newKeySet();
-      cluster.frameInterceptor =
-          frame -> {
-            if (frame.getMessage() instanceof CommitNotice) {
-              leaderIds.add(frame.senderId());
-            }
-            frame.deliver();
-          };
-      try {
-        await().until(() -> !leaderIds.isEmpty());
-        int secondLeaderId = (leaderIds.iterator().next() + 1) % 3;
-        await()
-            .until(
-                () -> {
-                  nodeIds.forEach(
-                      id ->
-                          cluster.getNode(id).group().transferLeadership(List.of(secondLeaderId)));
-                  return leaderIds.contains(secondLeaderId);
-                });
-        await()
-            .until(
-                () ->
-                    nodeIds.stream()
-                            .map(id -> cluster.getNode(id).group().getAppliedIndex())
-                            .distinct()
-                            .count()
-                        == 1);
-        cluster.isolateNode(secondLeaderId);
-      } finally {
-        replay.complete(null);
+      try (SnapshotBlocker snapshots = new SnapshotBlocker(cluster)) {
+        for (int nodeId : nodeIds) {
+          snapshots.startNode(
+              nodeId, new RecoveryOverride(false, Set.copyOf(nodeIds), CLOCK_MICROS));
+        }
+        await().until(() -> snapshots.blockedNodeIds.size() >= 2);
+        cluster.isolateNode(snapshots.blockedNodeIds.get(1));
       }
 
       cluster.commitValues(1, 100);

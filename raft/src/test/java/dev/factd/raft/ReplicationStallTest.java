@@ -3,17 +3,11 @@ package dev.factd.raft;
 import static dev.factd.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.NodeManager;
-import com.alipay.sofa.jraft.error.RaftError;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
-import com.alipay.sofa.jraft.storage.LogManager;
-import dev.factd.raft.jraft.RaftNode;
-import dev.factd.raft.proto.ReplicaProtos.ChunkRequest;
-import dev.factd.raft.rpc.GroupChannel;
-import dev.factd.raft.rpc.Peers;
+import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.raft.RaftCore;
+import dev.factd.consensus.raft.RaftMessage.AppendReply;
+import dev.factd.consensus.raft.RaftMessage.HeartbeatReply;
+import dev.factd.consensus.raft.RaftMessage.SnapshotOffer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Message orders after which SOFAJRaft by itself stops serving a follower. */
+/** Message orders that can make a leader stop serving a follower. */
 class ReplicationStallTest {
   private static final int LEADER = 0;
   private static final int FOLLOWER = 2;
@@ -60,11 +54,10 @@ class ReplicationStallTest {
     cluster.crashNodes(FOLLOWER);
     cluster.restoreDisk(FOLLOWER);
     cluster.startNodes(FOLLOWER);
-    // Each rejected heartbeat starts a probe, or a snapshot request once the log is compacted.
-    frames.takeFrame(this::isHeartbeat).deliver();
-    await().until(() -> frames.isHolding(this::isHeartbeat) && frames.isHolding(this::isBulkCall));
+    ReceivedFrame rejection = frames.takeFrame(this::isRejection);
+    await().until(() -> frames.isHolding(this::isRejection));
     compactCurrentEntries(LEADER);
-    frames.takeFrame(this::isHeartbeat).deliver();
+    rejection.deliver();
     ReceivedFrame snapshotRequest = frames.takeFrame(this::isSnapshotRequest);
 
     if (isRequestDelivered) {
@@ -82,28 +75,24 @@ class ReplicationStallTest {
   void heartbeatsContinueIfOneIsRejectedDuringSnapshotRequest() throws Exception {
     startCluster();
     frames.holdFrames(
-        frame ->
-            isRejection(frame)
-                ? isHeartbeat(frame)
-                : isAcknowledgement(frame) || isSnapshotRequest(frame));
+        frame -> isHeartbeatReply(frame) || isAcknowledgement(frame) || isSnapshotRequest(frame));
     restartFollowerWithEmptyDisk();
-    await().until(() -> frames.isHolding(this::isHeartbeat));
+    await().until(() -> frames.isHolding(this::isHeartbeatReply));
     cluster.commitValues(1, 10);
     await().until(() -> frames.isHolding(this::isAcknowledgement));
-    // More batches than the leader keeps in flight.
     for (int batchCount = 0; batchCount < 20; batchCount++) {
       cluster.commitValues(1, 10);
     }
     compactCurrentEntries(LEADER);
-    frames.takeFrame(this::isAcknowledgement).deliver();
     await().until(() -> frames.isHolding(this::isSnapshotRequest));
-    frames.takeFrame(this::isAcknowledgement).deliver();
+    // The reply reports an empty log.
+    frames.takeFrame(this::isHeartbeatReply).deliver();
 
     frames.releaseFrames();
 
     cluster.waitForConvergence();
-    long heartbeatCount = frames.countCalls(this::isHeartbeatToFollower);
-    await().until(() -> frames.countCalls(this::isHeartbeatToFollower) > heartbeatCount + 1);
+    int replyCount = frames.listFrames(this::isHeartbeatReply).size();
+    await().until(() -> frames.listFrames(this::isHeartbeatReply).size() > replyCount + 1);
   }
 
   @ParameterizedTest
@@ -120,12 +109,15 @@ class ReplicationStallTest {
     compactCurrentEntries(FOLLOWER);
 
     frames.dropFrames();
+    frames
+        .listFrames(frame -> frame.getReceiverId() == FOLLOWER && !frame.getEntries().isEmpty())
+        .forEach(ReceivedFrame::deliver);
 
     for (int batchCount = 0; batchCount < 20; batchCount++) {
       cluster.commitValues(1, 10);
     }
     cluster.waitForConvergence();
-    assertThat(frames.countCalls(this::isSnapshotRequest)).isZero();
+    assertThat(frames.listFrames(this::isSnapshotRequest)).isEmpty();
   }
 
   @Test
@@ -139,15 +131,16 @@ class ReplicationStallTest {
     cluster.commitValues(1, 10);
     cluster.waitForConvergence();
 
-    frames
-        .takeFrame(this::isAcknowledgement)
-        .deliverAs(
-            ErrorResponse.newBuilder().setErrorCode(RaftError.ETIMEDOUT.getNumber()).build());
+    ReceivedFrame acknowledgement = frames.takeFrame(this::isAcknowledgement);
+    AppendReply reply = (AppendReply) acknowledgement.message();
+    acknowledgement.deliverAs(
+        new AppendReply(reply.term(), reply.sequence(), false, new LogPosition(reply.term(), 1)));
+    await().until(() -> !frames.listFrames(this::isSnapshotRequest).isEmpty());
     frames.dropFrames();
 
     cluster.commitValues(1, 10);
     cluster.waitForConvergence();
-    assertThat(frames.countCalls(this::isChunkRequest)).isZero();
+    assertThat(frames.listFrames(this::isChunkRequest)).isEmpty();
   }
 
   @Test
@@ -158,27 +151,28 @@ class ReplicationStallTest {
     ReceivedFrame acknowledgement = frames.takeFrame(this::isAcknowledgement);
     frames.releaseFrames();
 
-    acknowledgement.deliverAs(
-        AppendEntriesResponse.newBuilder().setSuccess(true).setTerm(0).build());
+    AppendReply reply = (AppendReply) acknowledgement.message();
+    acknowledgement.deliverAs(new AppendReply(0, reply.sequence(), true, reply.position()));
 
     waitUntilReplicatorIsIdle();
   }
 
   @Test
-  void slowSnapshotDownloadNeedsOneRequest() throws Exception {
+  void slowSnapshotDownloadIsNotRepeated() throws Exception {
     startCluster();
     cluster.commitValues(600, 10);
     compactCurrentEntries(LEADER);
-    // 6,000 random bytes then take longer than the timeout of any call.
+    // 6,000 random bytes then take longer than any timeout.
     cluster.settings = cluster.settings.withSnapshotBytesPerSecond(1_500);
     restartFollowerWithEmptyDisk();
-    await().until(() -> frames.countCalls(this::isChunkRequest) > 0);
-    long requestCount = frames.countCalls(this::isSnapshotRequest);
+    await().until(() -> !frames.listFrames(this::isChunkRequest).isEmpty());
 
     cluster.commitValues(10, 10);
     cluster.waitForConvergence();
 
-    assertThat(frames.countCalls(this::isSnapshotRequest)).isEqualTo(requestCount);
+    assertThat(frames.listFrames(this::isChunkRequest))
+        .extracting(frame -> ((ChunkMessage.Request) frame.message()).offset())
+        .doesNotHaveDuplicates();
     assertThat(cluster.getState(FOLLOWER).loadedSnapshotCount).isOne();
   }
 
@@ -195,13 +189,11 @@ class ReplicationStallTest {
 
   private void waitUntilReplicatorIsIdle() {
     cluster.waitForConvergence();
-    RaftNode leader = getRaftNode(LEADER);
-    await().until(() -> leader.findReplicatedIndex() == leader.getLastLogIndex());
-  }
-
-  private RaftNode getRaftNode(int nodeId) {
-    return (RaftNode)
-        NodeManager.getInstance().get("group-" + cluster.groupId, Peers.toPeerId(nodeId));
+    await()
+        .until(
+            () ->
+                cluster.readCore(
+                    LEADER, core -> core.getReplicatedIndex() == core.getLastPosition().index()));
   }
 
   private void restartFollowerWithEmptyDisk() throws IOException {
@@ -212,13 +204,14 @@ class ReplicationStallTest {
 
   /** Causes two snapshots. The second deletes the log through the first. */
   private void compactCurrentEntries(int nodeId) {
-    LogManager log = getRaftNode(nodeId).getLogManager();
-    long lastIndex = log.getLastLogIndex();
+    long lastIndex = cluster.readCore(nodeId, RaftCore::getLastPosition).index();
     await()
         .pollInterval(Duration.ofMillis(500))
         .until(
             () -> {
-              if (log.getFirstLogIndex() > lastIndex + 1) {
+              String firstName =
+                  cluster.listFiles(nodeId, "segment").getFirst().getFileName().toString();
+              if (Long.parseLong(firstName.replace(".segment", "")) > lastIndex + 1) {
                 return true;
               }
               cluster.commitValues(1, 2 * SNAPSHOT_LOG_BYTES);
@@ -226,38 +219,27 @@ class ReplicationStallTest {
             });
   }
 
-  private boolean isHeartbeat(ReceivedFrame frame) {
-    return frames.getRequest(frame) instanceof AppendEntriesRequest && !isBulkCall(frame);
-  }
-
-  private boolean isHeartbeatToFollower(ReceivedFrame frame) {
-    return frame.getReceiverId() == FOLLOWER && isHeartbeat(frame);
-  }
-
-  private boolean isBulkCall(ReceivedFrame frame) {
-    return GroupChannel.isBulk(frames.getRequest(frame));
+  private boolean isHeartbeatReply(ReceivedFrame frame) {
+    return frame.senderId() == FOLLOWER && frame.message() instanceof HeartbeatReply;
   }
 
   private boolean isRejection(ReceivedFrame frame) {
     return frame.senderId() == FOLLOWER
-        && frame.getMessage() instanceof AppendEntriesResponse response
-        && !response.getSuccess()
-        && response.hasLastLogIndex();
+        && frame.message() instanceof AppendReply reply
+        && !reply.isAccepted();
   }
 
   private boolean isAcknowledgement(ReceivedFrame frame) {
     return frame.senderId() == FOLLOWER
-        && frame.getMessage() instanceof AppendEntriesResponse response
-        && response.getSuccess()
-        && ((AppendEntriesRequest) frames.getRequest(frame)).getEntriesCount() > 0;
+        && frame.message() instanceof AppendReply reply
+        && reply.isAccepted();
   }
 
   private boolean isSnapshotRequest(ReceivedFrame frame) {
-    return frame.getReceiverId() == FOLLOWER
-        && frame.getMessage() instanceof InstallSnapshotRequest;
+    return frame.getReceiverId() == FOLLOWER && frame.message() instanceof SnapshotOffer;
   }
 
   private boolean isChunkRequest(ReceivedFrame frame) {
-    return frame.senderId() == FOLLOWER && frame.getMessage() instanceof ChunkRequest;
+    return frame.senderId() == FOLLOWER && frame.message() instanceof ChunkMessage.Request;
   }
 }

@@ -6,19 +6,19 @@ import static dev.factd.raft.TestCluster.remainsTrue;
 import static dev.factd.testsupport.HostStalls.repeatAfterStall;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
-import dev.factd.raft.proto.ReplicaProtos.CommitNotice;
+import dev.factd.consensus.raft.RaftMessage.CommitNotice;
+import dev.factd.consensus.raft.RaftMessage.TimeoutNow;
 import dev.factd.testsupport.HostStallMonitor;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -206,7 +206,7 @@ class ReplicationTest {
         frame ->
             frame.senderId() == 0
                 && frame.getReceiverId() == 2
-                && frame.getMessage() instanceof TimeoutNowRequest;
+                && frame.message() instanceof TimeoutNow;
     frames.holdFrames(isTransfer);
     // A transfer starts only once the leader knows that its target has caught up.
     await()
@@ -217,32 +217,37 @@ class ReplicationTest {
               cluster.getNode(2).group().transferLeadership(List.of(0));
               return frames.isHolding(isTransfer);
             });
-    return ((TimeoutNowRequest) frames.takeFrame(isTransfer).getMessage()).getTerm();
+    return ((TimeoutNow) frames.takeFrame(isTransfer).message()).term();
   }
 
   @Test
-  void manyLearnersGetAllEntriesAndNoCommitNoticeForSmallOnes() throws Exception {
+  void manyLearnersGetAllEntriesAndTheSmallOnesInBatches() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 1)) {
       cluster.startNodes(0, 1, 2, 3, 4);
       cluster.changeMembers(new Members(List.of(0), List.of(1, 2, 3, 4)));
       cluster.commitValues(1, 10);
       cluster.waitForConvergence();
-      AtomicInteger noticeCount = new AtomicInteger();
-      cluster.frameInterceptor =
-          received -> {
-            noticeCount.addAndGet(received.getMessage() instanceof CommitNotice ? 1 : 0);
-            received.deliver();
-          };
+      FrameHolder frames = new FrameHolder();
+      cluster.frameInterceptor = frames;
+      long startNanos = System.nanoTime();
 
       for (int count = 0; count < 20; count++) {
         cluster.commitValues(1, 10);
       }
       cluster.waitForConvergence();
-      assertThat(noticeCount).hasValue(0);
 
+      // Each batch of 300 ms has one request, and at most one commit notice.
+      long maxBatchCount = Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 300 + 2;
+      assertThat(
+              frames.listFrames(
+                  frame ->
+                      frame.getReceiverId() == 1
+                          && (frame.message() instanceof CommitNotice
+                              || !frame.getEntries().isEmpty())))
+          .hasSizeLessThanOrEqualTo(Math.toIntExact(2 * maxBatchCount));
       cluster.commitValues(20, 4 * ConsensusGroup.LEARNER_BATCH_BYTES);
       cluster.waitForConvergence();
-      await().until(() -> noticeCount.get() > 0);
+      assertThat(frames.listFrames(frame -> frame.message() instanceof CommitNotice)).isNotEmpty();
     }
   }
 

@@ -1,29 +1,26 @@
 package dev.factd.raft;
 
+import static dev.factd.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
-import com.google.protobuf.Message;
-import dev.factd.raft.proto.ReplicaProtos.ChunkResponse;
-import dev.factd.raft.rpc.Frame;
-import dev.factd.raft.rpc.Peers;
+import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.raft.RaftMessage.AppendRequest;
+import dev.factd.consensus.raft.RaftMessage.Heartbeat;
+import dev.factd.consensus.raft.RaftMessage.VoteReply;
+import dev.factd.consensus.raft.RaftMessage.VoteRequest;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Calls that take longer than any timeout, each time that they are made. */
+/** Messages and syncs that take longer than any timeout. */
 class SlowPeerTest {
   private static final int LARGE_VALUE_BYTES = 100_000;
   private static final Duration TRANSMISSION_TIME = Duration.ofSeconds(4);
@@ -42,10 +39,7 @@ class SlowPeerTest {
     try (TestCluster cluster = new TestCluster(directory, 2)) {
       cluster.startVoters();
       cluster.commitValues(1, 10);
-      delayFrames(
-          cluster,
-          frame -> frame.getMessage().getSerializedSize() > LARGE_VALUE_BYTES,
-          TRANSMISSION_TIME);
+      delayFrames(cluster, frame -> frame.byteCount() > LARGE_VALUE_BYTES, TRANSMISSION_TIME);
 
       cluster.commitValues(1, LARGE_VALUE_BYTES);
 
@@ -63,7 +57,8 @@ class SlowPeerTest {
       cluster.commitUntilLogIsCompacted(1);
       cluster.crashNodes(2);
       cluster.wipeDisk(2);
-      delayFrames(cluster, frame -> frame.getMessage() instanceof ChunkResponse, TRANSMISSION_TIME);
+      delayFrames(
+          cluster, frame -> frame.message() instanceof ChunkMessage.Response, TRANSMISSION_TIME);
 
       cluster.startNodes(2);
 
@@ -78,7 +73,7 @@ class SlowPeerTest {
     try (TestCluster cluster = new TestCluster(directory, 3)) {
       delayFrames(
           cluster,
-          frame -> frame.getMessage() instanceof RequestVoteRequest vote && !vote.getPreVote(),
+          frame -> frame.message() instanceof VoteRequest vote && !vote.isPreVote(),
           Duration.ofMillis(1_800));
 
       cluster.startVoters();
@@ -93,45 +88,41 @@ class SlowPeerTest {
    */
   @Test
   void newLeaderAnswersAPreVoteWhileItsFirstEntryIsUnsynced() throws Exception {
-    long callId = -1;
-    CompletableFuture<Message> response = new CompletableFuture<>();
+    CompletableFuture<Void> write = new CompletableFuture<>();
     try (TestCluster cluster = new TestCluster(directory, 2)) {
-      cluster.frameInterceptor =
-          frame -> {
-            if (frame.frame().callId() == callId) {
-              response.complete(frame.getMessage());
-            } else {
-              frame.deliver();
-            }
-          };
-      RequestVoteRequest preVote =
-          RequestVoteRequest.newBuilder()
-              .setGroupId("group-" + cluster.groupId)
-              .setServerId(Peers.toPeerId(1).toString())
-              .setPeerId(Peers.toPeerId(0).toString())
-              .setTerm(Long.MAX_VALUE)
-              .setLastLogTerm(0)
-              .setLastLogIndex(0)
-              .setPreVote(true)
-              .build();
-      byte[] payload = new Frame(cluster.groupId, callId, false, preVote).encode();
-      RaftSettings fastDiskSettings = cluster.settings;
+      cluster.frameInterceptor = frames;
+      cluster.startNodes(1);
+      // Only a leader's first entry is written after a vote has been granted.
+      Predicate<ReceivedFrame> isVote =
+          frame ->
+              frame.senderId() == 1
+                  && frame.message() instanceof VoteReply vote
+                  && vote.isGranted()
+                  && !vote.isPreVote();
+      frames.holdFrames(frame -> frame.senderId() == 1 && frame.message() instanceof VoteRequest);
       cluster.settings =
           cluster.settings.withDiskFull(
-              () -> {
-                if (Thread.currentThread().getName().contains("LogManager") && !response.isDone()) {
-                  ((RaftConsensus) cluster.getNode(0).node().consensus).dispatchMessage(1, payload);
-                  response.completeOnTimeout(preVote, 30, TimeUnit.SECONDS).join();
-                }
-                return false;
-              });
+              () -> blockWriteIf(!frames.listFrames(isVote).isEmpty(), write));
       cluster.startNodes(0);
-      cluster.settings = fastDiskSettings;
-      cluster.startNodes(1);
+      Predicate<ReceivedFrame> isReply =
+          frame ->
+              frame.senderId() == 0
+                  && frame.message() instanceof VoteReply vote
+                  && vote.isPreVote();
+      try {
+        await().until(() -> !frames.listFrames(frame -> !frame.getEntries().isEmpty()).isEmpty());
 
-      assertThat(response.get(60, TimeUnit.SECONDS))
-          .isInstanceOfSatisfying(
-              RequestVoteResponse.class, vote -> assertThat(vote.getGranted()).isFalse());
+        frames
+            .listFrames(isVote)
+            .getFirst()
+            .deliverAs(new VoteRequest(Long.MAX_VALUE, true, new LogPosition(Long.MAX_VALUE, 9)));
+
+        await().until(() -> !frames.listFrames(isReply).isEmpty());
+      } finally {
+        write.complete(null);
+      }
+      assertThat(frames.listFrames(isReply))
+          .noneMatch(frame -> ((VoteReply) frame.message()).isGranted());
       cluster.commitValues(1, 10);
     }
   }
@@ -139,59 +130,56 @@ class SlowPeerTest {
   /** The candidate would grant that pre-vote, and the voter would then depose it. */
   @Test
   void timerThatExpiresDuringTheSyncOfAVoteStartsNoElection() throws Exception {
-    AtomicLong votedTerm = new AtomicLong();
-    AtomicInteger writeCount = new AtomicInteger();
-    AtomicInteger preVoteCount = new AtomicInteger();
-    CompletableFuture<Integer> preVoteCountAtElection = new CompletableFuture<>();
+    CompletableFuture<Void> write = new CompletableFuture<>();
     try (TestCluster cluster = new TestCluster(directory, 2)) {
-      cluster.frameInterceptor =
-          frame -> {
-            if (!(frame.getMessage() instanceof RequestVoteRequest vote)) {
-              if (votedTerm.get() == 0) {
-                frame.deliver();
-              }
-            } else if (frame.senderId() == 0) {
-              if (votedTerm.compareAndSet(0, vote.getPreVote() ? 0 : vote.getTerm())) {
-                frame.deliver();
-              }
-            } else if (!vote.getPreVote()) {
-              preVoteCountAtElection.complete(preVoteCount.get());
-            } else if (votedTerm.get() > 0 && vote.getTerm() > votedTerm.get()) {
-              preVoteCount.incrementAndGet();
-              Message grant = RequestVoteResponse.newBuilder().setTerm(1).setGranted(true).build();
-              Frame response = new Frame(cluster.groupId, frame.frame().callId(), true, grant);
-              ((RaftConsensus) cluster.getNode(1).node().consensus)
-                  .dispatchMessage(0, response.encode());
-            }
-          };
+      cluster.frameInterceptor = frames;
+      Predicate<ReceivedFrame> isCampaign =
+          frame -> frame.senderId() == 1 && frame.message() instanceof VoteRequest;
+      Predicate<ReceivedFrame> isRequest =
+          frame -> frame.message() instanceof VoteRequest vote && !vote.isPreVote();
+      frames.holdFrames(
+          isCampaign
+              .or(isRequest)
+              .or(
+                  frame ->
+                      frame.message() instanceof AppendRequest
+                          || frame.message() instanceof Heartbeat));
       cluster.startNodes(0);
-      cluster.settings =
-          cluster.settings.withDiskFull(
-              () -> {
-                // The voter writes its term, and then its vote.
-                if (votedTerm.get() > 0 && writeCount.incrementAndGet() == 2) {
-                  TestCluster.await()
-                      .pollDelay(Duration.ofMillis(2 * ElectionTrigger.TIMEOUT_MILLIS))
-                      .until(SlowPeerTest::isElectionTimerRunning);
-                }
-                return false;
-              });
+      AtomicBoolean isVoting = new AtomicBoolean();
+      cluster.settings = cluster.settings.withDiskFull(() -> blockWriteIf(isVoting.get(), write));
       cluster.startNodes(1);
+      ReceivedFrame request = frames.takeFrame(isRequest);
+      // The term that node 1 adopts first has been written, because it has granted a pre-vote.
+      isVoting.set(true);
+      request.deliver();
+      Thread.sleep(2_000);
+      int campaignCount = frames.listFrames(isCampaign).size();
+      long releaseNanos = System.nanoTime();
 
-      assertThat(preVoteCountAtElection.get(60, TimeUnit.SECONDS)).isGreaterThan(1);
+      write.complete(null);
+
+      await().until(() -> frames.listFrames(isCampaign).size() > campaignCount);
+      assertThat(Duration.ofNanos(System.nanoTime() - releaseNanos))
+          .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
     }
   }
 
-  /** The candidate steps down as soon as its sync ends, so no tick finds it as a candidate. */
+  /** Returns false, for a disk that is not full. */
+  private static boolean blockWriteIf(boolean shouldBlock, CompletableFuture<Void> release) {
+    if (shouldBlock) {
+      release.join();
+    }
+    return false;
+  }
+
   @Test
   void electionEndsAlthoughTheCandidatesSyncTakesLongerThanTheElectionTimeout() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 2)) {
-      frames.holdFrames(
-          frame -> frame.senderId() == 1 && frame.getMessage() instanceof RequestVoteRequest);
+      frames.holdFrames(frame -> frame.senderId() == 1 && frame.message() instanceof VoteRequest);
       AtomicBoolean isSlow = new AtomicBoolean();
       cluster.frameInterceptor =
           frame -> {
-            if (frame.getMessage() instanceof RequestVoteRequest) {
+            if (frame.message() instanceof VoteRequest) {
               isSlow.set(true);
             }
             frames.accept(frame);
@@ -200,7 +188,7 @@ class SlowPeerTest {
       cluster.settings =
           cluster.settings.withDiskFull(
               () -> {
-                if (isSlow.get() && Thread.currentThread().getName().startsWith("raft-group")) {
+                if (isSlow.get() && Thread.currentThread().getName().startsWith("log-")) {
                   TestCluster.await().pollDelay(Duration.ofMillis(1_600)).until(() -> true);
                 }
                 return false;
@@ -211,12 +199,6 @@ class SlowPeerTest {
     }
   }
 
-  private static boolean isElectionTimerRunning() {
-    return Thread.getAllStackTraces().values().stream()
-        .flatMap(Arrays::stream)
-        .anyMatch(element -> element.getMethodName().equals("handleElectionTimeout"));
-  }
-
   private void delayFrames(
       TestCluster cluster, Predicate<ReceivedFrame> condition, Duration delay) {
     frames.holdFrames(condition);
@@ -224,7 +206,11 @@ class SlowPeerTest {
         frame -> {
           frames.accept(frame);
           if (condition.test(frame)) {
-            var _ = delayer.schedule(frame::deliver, delay.toMillis(), TimeUnit.MILLISECONDS);
+            var _ =
+                delayer.schedule(
+                    () -> frames.takeFrame(frame::equals).deliver(),
+                    delay.toMillis(),
+                    TimeUnit.MILLISECONDS);
           }
         };
   }

@@ -3,13 +3,12 @@ package dev.factd.raft;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.NodeManager;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
-import dev.factd.raft.jraft.RaftNode;
-import dev.factd.raft.rpc.GroupChannel;
+import dev.factd.consensus.raft.RaftCore;
+import dev.factd.consensus.replica.Replica;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -25,10 +24,12 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -38,9 +39,6 @@ import org.awaitility.core.ConditionFactory;
 /** The replicas of one group in this process, with real sockets and directories. */
 final class TestCluster implements AutoCloseable {
   private static final int MAX_NODE_COUNT = 5;
-
-  /** SOFAJRaft registers nodes by group and id for the whole process, so clusters differ in id. */
-  private static final AtomicInteger NEXT_GROUP_ID = new AtomicInteger();
 
   // Below the launcher's port blocks and the ephemeral ports, which another test or a connection
   // could take while a node is stopped.
@@ -53,13 +51,13 @@ final class TestCluster implements AutoCloseable {
 
   record Running(TestNode node, ConsensusGroup group, RecordingStateMachine state) {}
 
-  final int groupId = NEXT_GROUP_ID.getAndIncrement();
+  int groupId = 1;
   final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
 
   /** The values whose commit a leader has confirmed. */
   final List<String> committedValues = new ArrayList<>();
 
-  /** No timer starts a snapshot or deletes the log, unless a test shortens the interval. */
+  /** No replica takes an early snapshot, unless a test shortens the interval. */
   RaftSettings settings = RaftSettings.createDefault().withCompactionIntervalMillis(3_600_000);
 
   /** With a low limit the state stays small, so that snapshots stay frequent. */
@@ -68,7 +66,6 @@ final class TestCluster implements AutoCloseable {
   /** Gets every frame that a node receives, on an I/O thread, and decides when to deliver it. */
   volatile Consumer<ReceivedFrame> frameInterceptor = ReceivedFrame::deliver;
 
-  boolean isCoreEnabled = TestNode.IS_CORE_DEFAULT;
   Members knownMembers;
   LogPosition knownPosition = LogPosition.EMPTY;
   int preferredLeader;
@@ -129,15 +126,9 @@ final class TestCluster implements AutoCloseable {
   void startNodes(int... nodeIds) throws IOException {
     for (int nodeId : nodeIds) {
       TestNode node =
-          new TestNode(
-              nodeId,
-              addresses,
-              getDataDirectory(nodeId),
-              settings,
-              fatalErrors::add,
-              isCoreEnabled);
+          new TestNode(nodeId, addresses, getDataDirectory(nodeId), settings, fatalErrors::add);
       node.transport.setHandler(
-          GroupChannel.TRANSPORT_CHANNEL,
+          HostContext.CHANNEL,
           (senderId, payload) ->
               frameInterceptor.accept(ReceivedFrame.decode(senderId, node, payload)));
       openGroup(nodeId, node);
@@ -165,10 +156,6 @@ final class TestCluster implements AutoCloseable {
   /** Gives {@code nodeId} a new address and an empty disk. The caller stops the returned node. */
   Running moveToNewHost(int nodeId) {
     Running previous = nodes.remove(nodeId);
-    // SOFAJRaft refuses a second node with the same group and id in one process.
-    NodeManager.getInstance().getAllNodes().stream()
-        .filter(node -> node.getNodeId().equals(new RaftNode(groupId, nodeId).getNodeId()))
-        .forEach(NodeManager.getInstance()::remove);
     movedNodeIds.add(nodeId);
     addresses.put(nodeId, "127.0.0.1:" + findFreePort());
     nodes.values().forEach(running -> running.node.transport.setPeerAddresses(addresses));
@@ -185,6 +172,14 @@ final class TestCluster implements AutoCloseable {
 
   RecordingStateMachine getState(int nodeId) {
     return nodes.get(nodeId).state;
+  }
+
+  /** Reads the Raft core of {@code nodeId} on its loop. */
+  <T> T readCore(int nodeId, Function<RaftCore, T> reader) {
+    Running running = getNode(nodeId);
+    return CompletableFuture.supplyAsync(
+            () -> reader.apply(((Replica) running.group).findCore()), running.node.executor)
+        .join();
   }
 
   Path getDataDirectory(int nodeId) {

@@ -19,14 +19,10 @@ import java.util.function.Consumer;
 
 /** The replicas of a node, with their own transport on a loopback port. */
 final class TestNode {
-  /** The variable of the server option, so that one setting selects the core for all tests. */
-  static final boolean IS_CORE_DEFAULT =
-      Boolean.parseBoolean(System.getenv("FACTD_ENABLE_RAFT_CORE"));
-
   final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
   final PeerTransport transport;
-  final LocalReplicas<?> consensus;
+  final RaftHost consensus;
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Set<Integer> allNodeIds;
@@ -38,17 +34,6 @@ final class TestNode {
       RaftSettings settings,
       Consumer<Throwable> errorHandler)
       throws IOException {
-    this(nodeId, addresses, dataDirectory, settings, errorHandler, IS_CORE_DEFAULT);
-  }
-
-  TestNode(
-      int nodeId,
-      Map<Integer, String> addresses,
-      Path dataDirectory,
-      RaftSettings settings,
-      Consumer<Throwable> errorHandler,
-      boolean isCoreEnabled)
-      throws IOException {
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     allNodeIds = addresses.keySet();
     String address = addresses.get(nodeId);
@@ -58,14 +43,12 @@ final class TestNode {
         new PeerTransport(
             new TransportConfig(nodeId, "test", bindAddress, address, null), loops.next());
     consensus =
-        isCoreEnabled
-            ? new RaftHost(
-                dataDirectory,
-                transport,
-                settings,
-                target -> new ExecutorLoop((ScheduledExecutorService) target, errorHandler),
-                errorHandler)
-            : new RaftConsensus(nodeId, dataDirectory, transport, settings, errorHandler);
+        new RaftHost(
+            dataDirectory,
+            transport,
+            settings,
+            target -> new ExecutorLoop((ScheduledExecutorService) target, errorHandler),
+            errorHandler);
     transport.start();
     transport.setPeerAddresses(addresses);
   }

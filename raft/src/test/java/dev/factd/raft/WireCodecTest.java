@@ -16,12 +16,31 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
+import java.util.zip.CRC32C;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class WireCodecTest {
   private static final LogPosition POSITION = new LogPosition(1L << 50, 7);
   private static final Membership MEMBERSHIP =
       new Membership(new Members(List.of(0, 1), List.of(4)), List.of(2));
+
+  @Property(seed = "1", tries = 5_000)
+  void arbitraryBodyWithValidChecksumIsDecodedOrRejected(
+      @ForAll @IntRange(max = 20) int type, @ForAll byte[] body) {
+    ByteBuffer bytes = ByteBuffer.allocate(9 + body.length).put(8, (byte) type).put(9, body);
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.slice(4, bytes.limit() - 4));
+    try {
+      assertThat(
+              WireCodec.decodeMessage(bytes.putInt(0, (int) checksum.getValue()).array()).groupId())
+          .isZero();
+    } catch (ProtocolException e) {
+      assertThat(e).hasMessageContaining("malformed");
+    }
+  }
 
   @Test
   void messagesAreDecodedUnlessDamaged() throws ProtocolException {

@@ -7,8 +7,6 @@ import dev.factd.core.node.Node;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.protocol.NodeInfo;
-import dev.factd.raft.LocalReplicas;
-import dev.factd.raft.RaftConsensus;
 import dev.factd.raft.RaftHost;
 import dev.factd.raft.RaftSettings;
 import dev.factd.raft.storage.DurableFiles;
@@ -113,7 +111,7 @@ final class Server {
       LayoutFile layoutFile = new LayoutFile(directory.getPath());
       checkForcedMembers(layoutFile.getLoadedLayout());
       PeerTransport transport = createTransport(loops);
-      LocalReplicas<?> consensus = createConsensus(directory.getPath(), transport);
+      RaftHost consensus = createConsensus(directory.getPath(), transport);
       Node node = startNode(directory, layoutFile, loops, transport, consensus);
       PendingRestore.answerProposals(transport, node::getRestoreRevision);
       startClientInterfaces(node, loops, directory, transport);
@@ -167,7 +165,7 @@ final class Server {
       LayoutFile layoutFile,
       EventLoops loops,
       PeerTransport transport,
-      LocalReplicas<?> consensus)
+      RaftHost consensus)
       throws IOException {
     NodeConfig config = options.createNodeConfig();
     ServerEnvironment environment =
@@ -276,13 +274,10 @@ final class Server {
     Runtime.getRuntime().halt(DROPPED_EXIT_STATUS);
   }
 
-  private LocalReplicas<?> createConsensus(Path dataDirectory, PeerTransport transport) {
+  private RaftHost createConsensus(Path dataDirectory, PeerTransport transport) {
     RaftSettings settings = createRaftSettings(dataDirectory, transport);
-    return options.isRaftCoreEnabled
-        ? new RaftHost(
-            dataDirectory, transport, settings, ReplicaLoopAdapter::new, FatalErrors::haltProcess)
-        : new RaftConsensus(
-            options.nodeId, dataDirectory, transport, settings, FatalErrors::haltProcess);
+    return new RaftHost(
+        dataDirectory, transport, settings, ReplicaLoopAdapter::new, FatalErrors::haltProcess);
   }
 
   private RaftSettings createRaftSettings(Path dataDirectory, PeerTransport transport) {

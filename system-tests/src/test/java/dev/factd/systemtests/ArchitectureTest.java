@@ -107,23 +107,6 @@ class ArchitectureTest {
   }
 
   @Test
-  void onlyOnePackageUsesTheInternalsOfTheRaftLibrary() {
-    noClasses()
-        .that()
-        .resideInAPackage("dev.factd.raft..")
-        .and()
-        .resideOutsideOfPackages("dev.factd.raft.jraft", "dev.factd.raft.proto")
-        .should()
-        .dependOnClassesThat(
-            nameMatching(".*\\.sofa\\.jraft\\.core\\.(?!State$|StateMachineAdapter$).*")
-                .or(
-                    nameMatching(
-                        ".*\\.sofa\\.jraft\\.(NodeManager|util\\.(Utils|ThreadPoolsFactory))"))
-                .or(nameMatching("java\\.lang\\.(reflect\\.(Field|Method)|invoke\\.VarHandle)")))
-        .check(CLASSES);
-  }
-
-  @Test
   void stateMachinesUseNoFilesOrSockets() {
     selectStateMachines()
         .dependOnClassesThat(

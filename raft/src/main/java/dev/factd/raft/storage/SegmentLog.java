@@ -31,9 +31,8 @@ public final class SegmentLog {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-delete-", 0).factory());
 
   /**
-   * A deleted segment stays open this long. SOFAJRaft checks an index and reads its entry without a
-   * common lock, and takes a missing entry for a disk error. One thread frees the blocks of all
-   * logs, so that the syncs of the disk can alternate with it.
+   * A deleted segment stays open this long. A read of its entries may be under way. One thread
+   * frees the blocks of all logs, so that the syncs of the disk can alternate with it.
    */
   private static final Executor DELAYED_CLOSER =
       CompletableFuture.delayedExecutor(

@@ -24,7 +24,6 @@ public final class SnapshotDownload {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
   private static final int CHUNK_BYTES = 512 << 10;
   private static final long MAX_UNSYNCED_BYTES = SnapshotFile.SYNC_INTERVAL_BYTES + CHUNK_BYTES;
-  private static final int THROTTLE_POLL_MILLIS = 5;
 
   /** Reads a part of a snapshot file on another node. */
   public interface ChunkSource {
@@ -39,9 +38,8 @@ public final class SnapshotDownload {
   private final ChunkSource source;
   private final LongUnaryOperator throttle;
   private final Offer offer;
-  private volatile boolean isCancelled;
 
-  /** {@code throttle} returns how many of the requested bytes may be fetched now. */
+  /** {@code throttle} blocks, and returns how many of the requested bytes may be fetched. */
   public SnapshotDownload(
       Disk disk,
       SnapshotDirectory directory,
@@ -75,12 +73,8 @@ public final class SnapshotDownload {
       disk.rewriteRange(path, channel, Math.max(0, offset - MAX_UNSYNCED_BYTES), offset);
       disk.syncData(path, channel);
       long syncedOffset = offset;
-      while (offset < offer.fileBytes() && !isCancelled) {
+      while (offset < offer.fileBytes()) {
         int allowedBytes = (int) throttle.applyAsLong(CHUNK_BYTES);
-        if (allowedBytes == 0) {
-          Thread.sleep(THROTTLE_POLL_MILLIS);
-          continue;
-        }
         ByteBuffer chunk =
             source.fetchChunk(offer.nodeId(), offer.index(), offset, allowedBytes).get();
         if (!chunk.hasRemaining()) {
@@ -94,7 +88,7 @@ public final class SnapshotDownload {
         }
       }
       disk.syncData(path, channel);
-      return !isCancelled;
+      return true;
     }
   }
 
@@ -106,10 +100,5 @@ public final class SnapshotDownload {
       Files.delete(path);
       return null;
     }
-  }
-
-  /** Any thread may call it. */
-  public void cancel() {
-    isCancelled = true;
   }
 }

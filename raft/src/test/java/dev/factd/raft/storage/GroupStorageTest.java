@@ -163,17 +163,20 @@ class GroupStorageTest {
 
   private void downloadSnapshot(SnapshotFile source) throws IOException, InterruptedException {
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(source.path()));
-    try (SnapshotFileCopier download =
-        new SnapshotFileCopier(
-            disk,
-            storage.snapshots(),
-            (_, _, offset, maxBytes) ->
-                CompletableFuture.completedFuture(
-                    content.slice(
-                        (int) offset, Math.min(maxBytes, content.limit() - (int) offset))),
-            byteCount -> byteCount,
-            SnapshotFileCopier.formatUri(1, source))) {
-      download.join();
+    SnapshotFile file =
+        new SnapshotDownload(
+                disk,
+                storage.snapshots(),
+                (_, _, offset, maxBytes) ->
+                    CompletableFuture.completedFuture(
+                        content.slice(
+                            (int) offset, Math.min(maxBytes, content.limit() - (int) offset))),
+                byteCount -> byteCount,
+                new SnapshotDownload.Offer(
+                    1, source.getIndex(), source.fileBytes(), source.checksum()))
+            .fetchFile();
+    if (file != null) {
+      storage.snapshots().publishSnapshot(file);
     }
   }
 

@@ -2,15 +2,13 @@ package dev.factd.raft.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.rejoin.Membership;
-import dev.factd.raft.rpc.Peers;
+import dev.factd.raft.stored.SnapshotMeta;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,26 +19,24 @@ class StoredMembersTest {
 
   @Test
   void jointConfigurationHasTheBytesOfEarlierReleases() throws IOException {
-    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
-    entry.setId(new LogId(5, 1L << 50));
-    entry.setPeers(List.of(Peers.toPeerId(0), Peers.toPeerId(12)));
-    entry.setLearners(List.of(Peers.toPeerId(7)));
-    entry.setOldPeers(List.of(Peers.toPeerId(3)));
-    LogRecord record = SegmentLogStorage.encodeEntry(entry);
+    byte[] body =
+        HexFormat.of()
+            .parseHex(
+                "bbd201000000080310808080808080800218052203303a31220431323a312a03333a3132004203373a31");
+    LogRecord record = new LogRecord(5, 1L << 50, LogRecord.CONFIGURATION, ByteBuffer.wrap(body));
 
     assertThat(StoredMembers.encodeConfiguration(5, 1L << 50, JOINT_MEMBERSHIP)).isEqualTo(record);
     assertThat(StoredMembers.decodeConfiguration(record)).isEqualTo(JOINT_MEMBERSHIP);
   }
 
   @Test
-  void snapshotMetadataHasTheFieldsOfEarlierReleases() {
-    SnapshotMeta meta =
-        Peers.convertMeta(
-            StoredMembers.encodeSnapshotMeta(new LogPosition(2, 9), JOINT_MEMBERSHIP),
-            SnapshotMeta.parser());
+  void snapshotMetadataHasTheBytesOfEarlierReleases() throws IOException {
+    byte[] bytes = HexFormat.of().parseHex("080910021a03303a311a0431323a312203333a312a03373a31");
 
-    assertThat(meta.getLastIncludedTerm()).isEqualTo(2);
-    assertThat(meta.getLastIncludedIndex()).isEqualTo(9);
-    assertThat(Peers.toMembership(meta)).isEqualTo(JOINT_MEMBERSHIP);
+    assertThat(
+            StoredMembers.encodeSnapshotMeta(new LogPosition(2, 9), JOINT_MEMBERSHIP).toByteArray())
+        .isEqualTo(bytes);
+    assertThat(StoredMembers.decodeMembership(SnapshotMeta.parseFrom(bytes)))
+        .isEqualTo(JOINT_MEMBERSHIP);
   }
 }

@@ -224,14 +224,6 @@ public final class ServerOptions {
       description = "For tests: injects the faults in <data directory>/../faults-<id>.properties.")
   public boolean isFaultInjectionEnabled;
 
-  /**
-   * Replaces SOFAJRaft with factd's own Raft core, which needs less CPU time for a log entry, and
-   * no threads for a shard. It is off until the core has passed its fault tests. Turn it on for
-   * tests and benchmarks, on all nodes at once; the files are the same. See journal/raft-host.md.
-   */
-  @Option(names = "--enable-raft-core", fallbackValue = "true", hidden = true)
-  public boolean isRaftCoreEnabled;
-
   /** Checks every option, before anything is created. */
   public void validate() {
     checkArgument(

@@ -1,8 +1,5 @@
 package dev.factd.server.runtime;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import dev.factd.raft.jraft.LibrarySetup;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.Arrays;
@@ -43,9 +40,6 @@ public final class NonBlockingLogStream extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) {
-    if (LibrarySetup.isFalseError(new String(bytes, offset, length, ISO_8859_1))) {
-      return;
-    }
     if (!freeBytes.tryAcquire(length)) {
       droppedLineCount.incrementAndGet();
       return;

@@ -16,19 +16,16 @@ import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.HealthReport;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.PeerMessage;
-import dev.factd.core.wire.Placement;
 import dev.factd.protocol.Degradation;
 import dev.factd.protocol.NodeInfo;
-import dev.factd.raft.LocalReplicas;
+import dev.factd.raft.RaftHost;
 import dev.factd.raft.storage.DiskOperations;
 import dev.factd.transport.Lane;
 import dev.factd.transport.PeerTransport;
 import io.netty.handler.codec.DecoderException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -51,7 +48,7 @@ public final class ServerEnvironment implements Environment {
 
   private final EventLoops loops;
   private final PeerTransport transport;
-  private final LocalReplicas<?> consensus;
+  private final RaftHost consensus;
   private final LayoutFile layoutFile;
   private final PeerFilter peerFilter;
   private final Runnable removalHandler;
@@ -69,7 +66,7 @@ public final class ServerEnvironment implements Environment {
   public ServerEnvironment(
       EventLoops loops,
       PeerTransport transport,
-      LocalReplicas<?> consensus,
+      RaftHost consensus,
       LayoutFile layoutFile,
       Set<Integer> survivorIds,
       Path scratchDirectory,
@@ -155,19 +152,10 @@ public final class ServerEnvironment implements Environment {
         layout.getNodesList().stream().collect(toMap(NodeInfo::getId, NodeInfo::getPeerAddress)));
     consensus.ignoreNodes(nodeId -> peerFilter.isIgnored(layout, nodeId));
     transport.getIncarnations().setFormerNodeIds(Layouts.getFormerNodeIds(layout));
-    consensus.setMaxReplicaCount(countMaxReplicasPerNode(layout));
     layoutFile.saveLayout(layout);
     if (Layouts.isFormerNode(layout, transport.getNodeId())) {
       removalHandler.run();
     }
-  }
-
-  private static int countMaxReplicasPerNode(ClusterLayout layout) {
-    Map<Integer, Integer> counts = new HashMap<>();
-    for (Placement placement : layout.getShardsList()) {
-      Layouts.listHosts(placement).forEach(nodeId -> counts.merge(nodeId, 1, Integer::sum));
-    }
-    return counts.values().stream().max(Integer::compare).orElse(0);
   }
 
   @Override

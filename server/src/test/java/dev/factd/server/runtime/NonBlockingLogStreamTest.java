@@ -2,32 +2,13 @@ package dev.factd.server.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.error.RaftError;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class NonBlockingLogStreamTest {
-  @Test
-  void failedConfigurationChangeIsLoggedUnlessItsLeaderSteppedDown() {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    NonBlockingLogStream stream =
-        new NonBlockingLogStream(new PrintStream(output, true, UTF_8), 1024);
-    PrintStream log = new PrintStream(stream, true, UTF_8);
-    String prefix = "ERROR NodeImpl - Fail to run ConfigurationChangeDone, status: ";
-    String diskError = prefix + new Status(RaftError.EIO, "Fail to append");
-
-    log.println(prefix + new Status(RaftError.EPERM, "Leader stepped down"));
-    log.println(diskError);
-
-    await().until(() -> output.toString(UTF_8).contains(diskError));
-    assertThat(output.toString(UTF_8).lines()).containsExactly(diskError);
-  }
-
   @Test
   void blockedOutputDropsAndCountsLinesInsteadOfBlockingTheCaller() {
     CompletableFuture<Void> unblocking = new CompletableFuture<>();

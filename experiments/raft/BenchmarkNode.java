@@ -1,12 +1,20 @@
-package dev.factd.raft;
+package dev.factd.server.runtime;
 
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
+import dev.factd.core.api.EventLoop;
+import dev.factd.raft.RaftHost;
+import dev.factd.raft.RaftSettings;
+import dev.factd.transport.Addresses;
 import dev.factd.transport.PeerListener;
+import dev.factd.transport.PeerTransport;
+import dev.factd.transport.TransportConfig;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,19 +22,17 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
 /**
- * One of three processes that experiments/raft/run.py starts. Each group that it leads keeps a
- * fixed number of entries in flight, or appends at random times at a mean rate. An entry holds the
- * time of its append, from a clock that the processes of one Linux machine share.
+ * One of three processes that experiments/raft/run.py starts, with the server's loops. Each group
+ * that it leads keeps a fixed number of entries in flight, or appends at random times at a mean
+ * rate. An entry holds the time of its append, from a clock that the processes of one Linux machine
+ * share.
  */
-final class BenchmarkNode implements StateMachine {
+public final class BenchmarkNode implements StateMachine {
   private static final Recorder LEADER_LATENCY = new Recorder(3);
   private static final Recorder FOLLOWER_LATENCY = new Recorder(3);
 
@@ -35,10 +41,11 @@ final class BenchmarkNode implements StateMachine {
   private final int entryBytes;
   private final int inFlightCount;
   private final int entriesPerSecond;
-  private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
+  private final EventLoop loop;
   private long leaderTerm = -1;
 
-  private BenchmarkNode(int groupId, int entryBytes, String load) {
+  private BenchmarkNode(int groupId, int entryBytes, String load, EventLoop loop) {
+    this.loop = loop;
     this.groupId = groupId;
     this.entryBytes = entryBytes;
     boolean isRate = load.endsWith("/s");
@@ -51,32 +58,45 @@ final class BenchmarkNode implements StateMachine {
    * addresses.
    */
   public static void main(String[] args) throws Exception {
-    TestNode node =
-        new TestNode(
-            Integer.parseInt(args[0]),
-            Map.of(0, args[5], 1, args[6], 2, args[7]),
+    int nodeId = Integer.parseInt(args[0]);
+    Map<Integer, String> addresses = Map.of(0, args[5], 1, args[6], 2, args[7]);
+    String address = args[5 + nodeId];
+    InetSocketAddress bindAddress =
+        new InetSocketAddress(
+            InetAddress.getLoopbackAddress(), Addresses.parseAddress(address).getPort());
+    EventLoops loops = new EventLoops();
+    PeerTransport transport =
+        new PeerTransport(
+            new TransportConfig(nodeId, "benchmark", bindAddress, address, null),
+            loops.getNodeIoLoop());
+    transport.setGroupThreads(loops.getShardThreads());
+    RaftHost host =
+        new RaftHost(
             Path.of(args[1]),
+            transport,
             RaftSettings.createDefault(),
-            error -> {
-              throw new AssertionError(error);
-            });
-    node.transport.addPeerListener(
+            ReplicaLoopAdapter::new,
+            FatalErrors::haltProcess);
+    transport.addPeerListener(
         new PeerListener() {
           @Override
-          public void onPeerRefused(int nodeId) {
+          public void onPeerRefused(int peerId) {
             System.out.println("refused " + System.nanoTime());
           }
         });
+    transport.start();
+    transport.setPeerAddresses(addresses);
     Members members = new Members(List.of(0, 1, 2), List.of());
     for (int groupId = 0; groupId < Integer.parseInt(args[2]); groupId++) {
-      BenchmarkNode state = new BenchmarkNode(groupId, Integer.parseInt(args[3]), args[4]);
-      state.group.complete(
-          node.consensus.openGroup(
+      BenchmarkNode state =
+          new BenchmarkNode(
               groupId,
-              CommittedMembers.createFounding(members),
-              groupId % 3,
-              state,
-              state.executor));
+              Integer.parseInt(args[3]),
+              args[4],
+              groupId == 0 ? loops.getNodeLoop() : loops.getShardLoop(groupId - 1));
+      state.group.complete(
+          host.openGroup(
+              groupId, CommittedMembers.createFounding(members), groupId % 3, state, state.loop));
     }
     while (System.in.read() >= 0) {
       System.out.println(
@@ -101,12 +121,11 @@ final class BenchmarkNode implements StateMachine {
         .append(leaderTerm, ByteBuffer.allocate(entryBytes).putLong(System.nanoTime()).array());
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A failure shows as a rate of 0.
   private void appendAtRate(long term) {
     if (term == leaderTerm && entriesPerSecond > 0) {
       appendEntry();
       double delayNanos = ThreadLocalRandom.current().nextExponential() * 1e9 / entriesPerSecond;
-      executor.schedule(() -> appendAtRate(term), (long) delayNanos, TimeUnit.NANOSECONDS);
+      loop.schedule((long) delayNanos, () -> appendAtRate(term));
     }
   }
 

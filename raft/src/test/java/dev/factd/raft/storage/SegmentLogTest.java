@@ -3,10 +3,8 @@ package dev.factd.raft.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
-import dev.factd.raft.rpc.Peers;
+import dev.factd.consensus.Members;
+import dev.factd.consensus.rejoin.Membership;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -24,15 +22,15 @@ import net.jqwik.api.lifecycle.AfterTry;
 import net.jqwik.api.lifecycle.BeforeTry;
 import org.apache.commons.io.FileUtils;
 
-class SegmentLogStorageTest {
+class SegmentLogTest {
   private static final int SMALL_SEGMENT_BYTES = 1_000;
   private static final int LARGE_SEGMENT_BYTES = 1 << 20;
 
   private final List<Throwable> errors = new ArrayList<>();
   private final Disk disk = new Disk(() -> false, errors::add);
-  private final TreeMap<Long, LogEntry> expectedEntries = new TreeMap<>();
+  private final TreeMap<Long, LogRecord> expectedEntries = new TreeMap<>();
   private Path directory;
-  private SegmentLogStorage log;
+  private SegmentLog log;
 
   @BeforeTry
   void createDirectory() throws IOException {
@@ -49,7 +47,7 @@ class SegmentLogStorageTest {
 
   @Property(seed = "1", tries = 25)
   void matchesModelUnderRandomOperations(@ForAll Random random) throws IOException {
-    log = new SegmentLogStorage(new SegmentLog(disk, directory, SMALL_SEGMENT_BYTES));
+    log = new SegmentLog(disk, directory, SMALL_SEGMENT_BYTES);
     for (int step = 0; step < 30; step++) {
       long lastIndex = log.getLastLogIndex();
       long index = lastIndex - random.nextInt(expectedEntries.size() + 1);
@@ -83,7 +81,7 @@ class SegmentLogStorageTest {
   @Property(seed = "1", tries = 200)
   void changedByteIsReportedOrHarmless(
       @ForAll Random random, @ForAll @IntRange(min = 1, max = 255) int mask) throws IOException {
-    log = new SegmentLogStorage(new SegmentLog(disk, directory, LARGE_SEGMENT_BYTES));
+    log = new SegmentLog(disk, directory, LARGE_SEGMENT_BYTES);
     appendBatch(random);
     appendBatch(random);
     byte[] content = readUsedBytes();
@@ -102,7 +100,7 @@ class SegmentLogStorageTest {
   /** A write that was not synced reaches the disk in any parts, but never with its sync marker. */
   @Property(seed = "1", tries = 100)
   void tornBatchLeavesEveryEarlierEntry(@ForAll Random random) throws IOException {
-    log = new SegmentLogStorage(new SegmentLog(disk, directory, LARGE_SEGMENT_BYTES));
+    log = new SegmentLog(disk, directory, LARGE_SEGMENT_BYTES);
     appendBatch(random);
     long syncedIndex = log.getLastLogIndex();
     int syncedBytes = readUsedBytes().length - Long.BYTES;
@@ -123,7 +121,7 @@ class SegmentLogStorageTest {
 
   @Example
   void missingSegmentIsReported() throws IOException {
-    log = new SegmentLogStorage(new SegmentLog(disk, directory, SMALL_SEGMENT_BYTES));
+    log = new SegmentLog(disk, directory, SMALL_SEGMENT_BYTES);
     Random random = new Random(1);
     while (listSegments().size() < 3) {
       appendBatch(random);
@@ -134,7 +132,7 @@ class SegmentLogStorageTest {
 
   @Example
   void damageAfterOpeningIsReportedOnRead() throws IOException {
-    log = new SegmentLogStorage(new SegmentLog(disk, directory, LARGE_SEGMENT_BYTES));
+    log = new SegmentLog(disk, directory, LARGE_SEGMENT_BYTES);
     appendBatch(new Random(1));
     reopenLog(LARGE_SEGMENT_BYTES);
     byte[] content = readUsedBytes();
@@ -145,23 +143,22 @@ class SegmentLogStorageTest {
   }
 
   private void appendBatch(Random random) {
-    List<LogEntry> batch = new ArrayList<>();
+    List<LogRecord> batch = new ArrayList<>();
     for (int remainingCount = random.nextInt(1, 5); remainingCount > 0; remainingCount--) {
-      LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-      entry.setId(new LogId(log.getLastLogIndex() + batch.size() + 1, random.nextInt(1, 100)));
+      long index = log.getLastLogIndex() + batch.size() + 1;
+      long term = random.nextInt(1, 100);
       if (random.nextInt(5) == 0) {
-        entry.setType(EntryType.ENTRY_TYPE_CONFIGURATION);
-        entry.setPeers(List.of(Peers.toPeerId(random.nextInt(9))));
-        entry.setLearners(List.of(Peers.toPeerId(9)));
+        Members members = new Members(List.of(random.nextInt(9)), List.of(9));
+        batch.add(
+            StoredMembers.encodeConfiguration(index, term, new Membership(members, List.of())));
       } else {
         byte[] payload = new byte[random.nextInt(300)];
         random.nextBytes(payload);
-        entry.setData(ByteBuffer.wrap(payload));
+        batch.add(new LogRecord(index, term, LogRecord.DATA, ByteBuffer.wrap(payload)));
       }
-      batch.add(entry);
-      expectedEntries.put(entry.getId().getIndex(), entry);
+      expectedEntries.put(index, batch.getLast());
     }
-    assertThat(log.appendEntries(batch)).isEqualTo(batch.size());
+    assertThat(log.appendEntries(batch)).isTrue();
   }
 
   private void assertEntriesMatch() {
@@ -171,7 +168,7 @@ class SegmentLogStorageTest {
 
   private void reopenLog(int segmentBytes) throws IOException {
     log.shutdown();
-    log = new SegmentLogStorage(new SegmentLog(disk, directory, segmentBytes));
+    log = new SegmentLog(disk, directory, segmentBytes);
   }
 
   private List<Path> listSegments() throws IOException {
