@@ -68,16 +68,20 @@ def measure_window(processes, reports, entry_bytes):
     time.sleep(WINDOW_SECONDS)
     rows = collect_reports(processes, reports)
     cpu_nanos, switch_counts = read_scheduler_counters(processes)
-    cpu_seconds = (cpu_nanos - start_cpu_nanos).total() / 1e9
+    cpu_nanos -= start_cpu_nanos
+    cpu_seconds = cpu_nanos.total() / 1e9
     switch_counts -= start_switch_counts
     cores = cpu_seconds / WINDOW_SECONDS / 3
-    entry_count = sum(row[0] for row in rows)
+    entry_count = max(1, sum(row[0] for row in rows))
     rate = entry_count / WINDOW_SECONDS
     worst_ms = [max(row[column] for row in rows) / 1e6 for column in (1, 2, 4, 5)]
     print(
         f"{rate:.0f} entries/s, {rate * entry_bytes / 1e6:.0f} MB/s, {cores:.2f} cores per node,",
         f"{cpu_seconds * 1e6 / entry_count:.0f} us and {switch_counts.total() / entry_count:.1f} switches per entry",
-        {name: round(count / entry_count, 1) for name, count in switch_counts.most_common(6)},
+        {
+            name: (round(nanos / 1e3 / entry_count), round(switch_counts[name] / entry_count, 1))
+            for name, nanos in cpu_nanos.most_common(6)
+        },
         "p50/p99 ms to apply: leader {:.2f}/{:.2f}, follower {:.2f}/{:.2f}".format(*worst_ms),
     )
 
