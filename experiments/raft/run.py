@@ -92,10 +92,8 @@ def measure_failover(process, elections, signal_name):
     start_nanos = time.monotonic_ns()
     process.send_signal(signal.Signals[signal_name])
     time.sleep(4)
-    print(
-        "failover ms:",
-        [(group, (nanos - start_nanos) // 10**6) for _, group, nanos in elections if nanos > start_nanos],
-    )
+    events = [(group, (nanos - start_nanos) // 10**6) for _, group, nanos in elections if nanos > start_nanos]
+    print(f"failover ms, the last of {len(events)} events:", sorted(events, key=lambda event: event[1])[-6:])
 
 
 def main():

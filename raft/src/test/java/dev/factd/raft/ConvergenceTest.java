@@ -21,6 +21,7 @@ class ConvergenceTest {
   @MethodSource("listSeeds")
   void membersConvergeAfterOverlappingFaults(long seed) throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.groupId = (int) (seed % 2); // The root group has its own disk threads.
       FaultSchedule schedule = new FaultSchedule(cluster, seed);
       try {
         schedule.startCluster();

@@ -24,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaDriver implements RaftOutput {
   private static final long LIMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * The heartbeats of idle groups wait for a multiple of this, so they share wake-ups and writes.
+   */
+  private static final long IDLE_TIMER_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   final RaftCore core;
   final RejoinDriver rejoin;
   final MemberView members;
@@ -180,7 +185,10 @@ final class ReplicaDriver implements RaftOutput {
     if (hasMoreEntries) {
       host.loop().execute(this::queueFlush);
     }
-    scheduleTimer(nowNanos, delayNanos);
+    boolean isIdleLeader = core.isLeader() && delayNanos > 10 * IDLE_TIMER_STEP_NANOS;
+    long paddingNanos =
+        isIdleLeader ? Math.floorMod(-(nowNanos + delayNanos), IDLE_TIMER_STEP_NANOS) : 0;
+    scheduleTimer(nowNanos, delayNanos + paddingNanos);
   }
 
   private void updateLimits(long nowNanos) {
