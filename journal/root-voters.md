@@ -24,6 +24,15 @@ Each step is an ordinary joint change of the log's voters, which `consensus/mode
 | Five voters with no option | With five nodes, no shard and no larger side can then be in the minority, so `factd verify` would lose two faults. A barrier also asks twice as many peers. |
 | A server call for `can-stop` | A ready node votes in all its groups, so the nodes' statuses suffice. The answer is advice: two scripts that ask at once can both get a yes. |
 
+## Results
+
+Nine real nodes in three zones, one run each, on 4 cores that other jobs shared. Both histories stopped release 0.5.0 until an operator acted.
+
+| History | Longest gaps |
+| --- | --- |
+| Two root voters fail 60 s apart. | Writes 0.6 s, lookups 0.8 s, repairs 0.6 s |
+| A root voter fails during another's reboot. | Writes 3.1 s, lookups 10.6 s, repairs 20.5 s. Every shard had a repair gap above 8 s, which the starting node's use of those cores may explain. That was not checked. |
+
 ## Wrong guesses
 
 - The stop first ended as soon as no known leader listed the node. Right after its own transfer it knows no leader, so it left before its demotion.
