@@ -121,6 +121,9 @@ class Operations:
         result = self._client.lookup(key, max_stale_age_s=max_stale_age_s)
         return FactStatus.Name(result.status), result.stale_value.decode() if result.HasField("stale_value") else None
 
+    def lookup_or_define(self, key: str, function: str, script: str, wait_s: int) -> list[str]:
+        return [format_result(self._client.lookup_or_define(key, function, script.encode(), wait_s=wait_s))]
+
     def lookup_consistent(self, keys: list[str], wait_s: int) -> tuple[int, list[str]]:
         response = self._client.lookup_consistent(keys, wait_s=wait_s)
         return response.revision, [format_result(result) for result in response.results]
@@ -216,6 +219,9 @@ def run_step(context: FactContext, step: str) -> bytes:
             return context.read_evidence(key) or b"-"
         case ["fact", key]:
             return context.read_fact(key)
+        case ["define", arguments]:
+            key, function, inner_step = arguments.split(",", 2)
+            return context.read_or_define_fact(key, function, inner_step.encode())
         case ["run", key]:
             return run_step(context, run_step(context, f"evidence:{key}").decode())
         case ["catch", inner_step]:

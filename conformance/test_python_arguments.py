@@ -14,6 +14,6 @@ def test_client_refuses_one_string_as_keys(node: FakeNode, method: str) -> None:
 
 @pytest.mark.parametrize("method", ["read_evidence_records", "read_facts"])
 def test_context_refuses_one_string_as_keys(method: str) -> None:
-    context = FactContext(Lease(), 1, lambda keys, _: [Input(kind=key.kind, key=key.key) for key in keys])
+    context = FactContext(Lease(), 1, lambda keys, *_: [Input(kind=key.kind, key=key.key) for key in keys])
     with pytest.raises(TypeError, match="'rate'"):
         getattr(context, method)("rate")

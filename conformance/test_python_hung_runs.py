@@ -9,7 +9,7 @@ from factd.v1.work_pb2 import Input, Lease
 
 def start_run(runs: HungRuns, rate_version: int, now: float) -> HungRun:
     lease = Lease(key="quote", inputs=[Input(kind=KeyKind.KEY_KIND_EVIDENCE, key="rate", version=rate_version)])
-    context = FactContext(lease, 1, lambda keys, unread_indexes: [])
+    context = FactContext(lease, 1, lambda *_: [])
     runs.check_repetition(lease, context, now)
     context.read_evidence("rate")
     return HungRun(lease, context, now)
@@ -40,13 +40,13 @@ def test_run_with_another_definition_is_no_repetition(lease: Lease) -> None:
     runs = HungRuns()
     runs.add_run(hung_run := start_run(runs, 1, 0))
     lease.inputs.extend(hung_run.lease.inputs)
-    runs.check_repetition(lease, FactContext(lease, 1, lambda keys, unread_indexes: []), 0)
+    runs.check_repetition(lease, FactContext(lease, 1, lambda *_: []), 0)
 
 
 def test_comparison_reads_each_batch_of_the_hung_run_in_one_request() -> None:
     requests: list[list[str]] = []
 
-    def fetch_inputs(keys: list[InputKey], unread_indexes: list[int]) -> list[Input]:
+    def fetch_inputs(keys: list[InputKey], *_: object) -> list[Input]:
         requests.append([key.key for key in keys])
         return [Input(kind=key.kind, key=key.key) for key in keys]
 

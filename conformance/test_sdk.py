@@ -293,6 +293,20 @@ def test_stale_value_is_returned_up_to_an_age(sdk: Driver, name: str) -> None:
     wait_until(lambda: sdk.call("lookup_recent", name, 1) == ["FACT_STATUS_STALE", None])
 
 
+def test_one_lookup_defines_a_chain(sdk: Driver, name: str) -> None:
+    sdk.call("put", name, "1")
+    start_worker(sdk, name)
+    script = f"define:{name}/tax,{name},define:{name}/cost,{name},evidence:{name}"
+    arguments = (f"{name}/quote", name, script, TIMEOUT_S)
+    assert sdk.call("lookup_or_define", *arguments)[0].startswith("NOT_FOUND define on read is not enabled")
+    sdk.call("put", f"factd/define-on-read/{name}/", "")
+    assert sdk.call("lookup_or_define", *arguments) == ["VALID 1"]
+    assert sdk.call("lookup_or_define", f"{name}/cost", name, "fail", TIMEOUT_S) == ["VALID 1"]
+    sdk.call("delete_fact", f"{name}/cost")
+    assert look_up(sdk, f"{name}/quote") == "VALID 1"
+    assert look_up(sdk, f"{name}/cost") == "VALID 1"
+
+
 def test_function_version_needs_a_worker(sdk: Driver, name: str) -> None:
     sdk.call("define", name, {name: "pad:2"})
     with pytest.raises(DriverError, match=r"^Permanent"):

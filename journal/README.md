@@ -45,6 +45,10 @@ Each file records one design decision: the problem, the options with their numbe
 - [Read counts](read-counts.md)
 - [Churn coalescing](coalescing.md)
 - [Writes that repeat a value](unchanged-writes.md)
+- [Evidence that expires](expiry.md)
+- [Gradual rollouts](rollouts.md)
+- [The age of a stale value](stale-age.md)
+- [Define on read](define-on-read.md)
 - [Late attempts, shared revisions and cluster identity](late-attempts.md)
 
 ## Repairs

@@ -13,7 +13,7 @@ from factd._service import Termination
 from factd._streams import Stream
 from factd.context import FactContext, LeaseEnded
 from factd.errors import PermanentError
-from factd.v1.common_pb2 import InputKey
+from factd.v1.common_pb2 import Definition, InputKey
 from factd.v1.work_pb2 import (
     Input,
     Lease,
@@ -161,13 +161,20 @@ class Dispatcher:
             self.fetch_inputs(task, [], [])
         task.start_time = time.monotonic()
 
-    def fetch_inputs(self, task: Task, keys: list[InputKey], unread_indexes: list[int]) -> Sequence[Input]:
+    def fetch_inputs(
+        self, task: Task, keys: list[InputKey], unread_indexes: list[int], definitions: Sequence[Definition] = ()
+    ) -> Sequence[Input]:
         """Block until the node answers. Raise LeaseEnded if the lease ends first."""
         with self._lock:
             if task.has_ended:
                 raise LeaseEnded
             task.connection.request.reads.add(
-                shard=task.shard, term=task.term, counter=task.lease.counter, keys=keys, unread_indexes=unread_indexes
+                shard=task.shard,
+                term=task.term,
+                counter=task.lease.counter,
+                keys=keys,
+                unread_indexes=unread_indexes,
+                definitions=definitions,
             )
             self._send_request(task.connection)
         response = task.read_responses.get()

@@ -288,6 +288,11 @@ class Client:
 
         return [result for batch in split_into_batches(keys, len) for result in look_up_keys(batch)]
 
+    def lookup_or_define(self, key: str, function: str, parameters: bytes = b"", *, wait_s: float = 0) -> LookupResult:
+        """Look up a fact. If it is undefined and define on read is enabled for its key, it gets this definition."""
+        definitions = [Definition(key=key, function=function, parameters=parameters)]
+        return look_up_batch(self._cluster, [key], time.monotonic() + wait_s, definitions=definitions).results[0]
+
     def lookup_consistent(self, keys: Iterable[str], *, wait_s: float = 0) -> LookupResponse:
         """Look up facts whose VALID results all hold at the response's `revision`."""
         check_key_collection(keys)

@@ -1,14 +1,16 @@
 """The interface through which a function reads its inputs."""
 
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import groupby
 
 from factd._fork import ProcessOwner
 from factd._limits import BATCH_COUNT, check_key, check_key_collection
-from factd.v1.common_pb2 import InputKey, KeyKind
+from factd.v1.common_pb2 import Definition, InputKey, KeyKind
 from factd.v1.facts_pb2 import FencingToken
 from factd.v1.work_pb2 import Input, Lease
+
+_MAX_DEFINITION_BYTES = 1 << 20
 
 
 class LeaseEnded(BaseException):
@@ -22,7 +24,10 @@ class FactContext:
     """One run of a function. Every read becomes a dependency of the fact. Use it on the function's own thread."""
 
     def __init__(
-        self, lease: Lease, term: int, fetch_inputs: Callable[[list[InputKey], list[int]], Sequence[Input]]
+        self,
+        lease: Lease,
+        term: int,
+        fetch_inputs: Callable[[list[InputKey], list[int], list[Definition]], Sequence[Input]],
     ) -> None:
         self._lease = lease
         self._term = term
@@ -63,6 +68,19 @@ class FactContext:
         """Read several facts in one round trip."""
         return [item.value for item in self._read_inputs(KeyKind.KEY_KIND_FACT, keys)]
 
+    def read_or_define_fact(self, key: str, function: str, parameters: bytes = b"") -> bytes:
+        """Read a fact. If it is undefined, it gets this definition, which needs define on read for its key."""
+        return self.read_or_define_facts([Definition(key=key, function=function, parameters=parameters)])[0]
+
+    def read_or_define_facts(self, definitions: Iterable[Definition]) -> list[bytes]:
+        """Read several facts in one round trip, and define those that are undefined."""
+        definitions = list(definitions)
+        if any(definition.ByteSize() > _MAX_DEFINITION_BYTES for definition in definitions):
+            raise ValueError(f"a definition has more than {_MAX_DEFINITION_BYTES} bytes")
+        keys = [definition.key for definition in definitions]
+        definitions_by_key = {definition.key: definition for definition in reversed(definitions)}
+        return [item.value for item in self._read_inputs(KeyKind.KEY_KIND_FACT, keys, definitions_by_key)]
+
     def list_unread_indexes(self) -> list[int]:
         """Return the indexes of the lease's inputs on which the fact does not depend so far."""
         return [index for index in range(len(self._inputs)) if index not in self._read_indexes]
@@ -81,7 +99,9 @@ class FactContext:
                 return False
         return True
 
-    def _read_inputs(self, kind: KeyKind, keys: Iterable[str]) -> list[Input]:
+    def _read_inputs(
+        self, kind: KeyKind, keys: Iterable[str], definitions_by_key: Mapping[str, Definition] | None = None
+    ) -> list[Input]:
         # The thread of a forked child has the id of the thread that forked.
         if threading.get_ident() != self._thread_id or not self._owner.is_current():
             raise RuntimeError("only the function's own thread may read inputs")
@@ -97,10 +117,26 @@ class FactContext:
                 return [self._inputs[self._indexes[item]] for item in requested]
             for key in missing_keys:
                 check_key(key)
+            definitions = []
+            if definitions_by_key:
+                definitions = _select_first_definitions(definitions_by_key[key] for key in missing_keys)
+                del missing_keys[len(definitions) :]
             input_keys = [InputKey(kind=kind, key=key) for key in missing_keys]
-            self._add_inputs(self._fetch_inputs(input_keys, self.list_unread_indexes()))
+            self._add_inputs(self._fetch_inputs(input_keys, self.list_unread_indexes(), definitions))
 
     def _add_inputs(self, inputs: Iterable[Input]) -> None:
         for item in inputs:
             self._indexes.setdefault((item.kind, item.key), len(self._inputs))
             self._inputs.append(item)
+
+
+def _select_first_definitions(definitions: Iterable[Definition]) -> list[Definition]:
+    """Return as many as one read may carry."""
+    selected = []
+    byte_count = 0
+    for definition in definitions:
+        selected.append(definition)
+        byte_count += definition.ByteSize()
+        if byte_count >= _MAX_DEFINITION_BYTES:
+            break
+    return selected

@@ -23,6 +23,7 @@ import dev.factd.cli.evidence.GetCommand;
 import dev.factd.cli.evidence.HoldCommand;
 import dev.factd.cli.evidence.PutCommand;
 import dev.factd.cli.facts.DefineCommand;
+import dev.factd.cli.facts.DefineOnReadCommand;
 import dev.factd.cli.facts.DependentsCommand;
 import dev.factd.cli.facts.ExplainCommand;
 import dev.factd.cli.facts.FunctionCommand;
@@ -72,6 +73,7 @@ import picocli.CommandLine.Command;
       FunctionCommand.class,
       WorkerCommand.class,
       HoldCommand.class,
+      DefineOnReadCommand.class,
       ImportCommand.class,
       ExportCommand.class,
       SourceCommand.class,

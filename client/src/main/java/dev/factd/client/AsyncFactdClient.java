@@ -346,11 +346,37 @@ public final class AsyncFactdClient {
   /** Looks up at most 16,384 facts. All VALID results hold at the response's revision. */
   public CompletableFuture<LookupResponse> lookupConsistent(
       List<String> keys, LookupOptions options) {
+    return submitConsistentLookup(keys, List.of(), options);
+  }
+
+  /**
+   * Looks up a fact. If it is undefined and define on read is enabled for its key, it gets {@code
+   * definition}.
+   */
+  public CompletableFuture<LookupResult> lookupOrDefine(
+      Definition definition, LookupOptions options) {
+    return submitConsistentLookup(List.of(definition.getKey()), List.of(definition), options)
+        .thenApply(
+            response ->
+                response.getResults(0).toBuilder()
+                    .clearValidFromRevision()
+                    .clearValidThroughRevision()
+                    .build());
+  }
+
+  private CompletableFuture<LookupResponse> submitConsistentLookup(
+      List<String> keys, List<Definition> definitions, LookupOptions options) {
     PermanentException error = Failures.validateKeys(keys);
     if (error != null) {
       return CompletableFuture.failedFuture(error);
     }
-    LookupRequest request = options.createRequest().addAllKeys(keys).setIsConsistent(true).build();
+    LookupRequest request =
+        options
+            .createRequest()
+            .addAllKeys(keys)
+            .addAllDefinitions(definitions)
+            .setIsConsistent(true)
+            .build();
     long startNanos = System.nanoTime();
     return unaryCalls.submitRead(
         FactdGrpc.getLookupMethod(),

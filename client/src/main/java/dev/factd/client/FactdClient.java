@@ -280,6 +280,14 @@ public final class FactdClient implements AutoCloseable {
     return cluster.await(() -> asyncClient.lookupConsistent(keys, options));
   }
 
+  /**
+   * Looks up a fact. If it is undefined and define on read is enabled for its key, it gets {@code
+   * definition}.
+   */
+  public LookupResult lookupOrDefine(Definition definition, LookupOptions options) {
+    return cluster.await(() -> asyncClient.lookupOrDefine(definition, options));
+  }
+
   /** Returns what a fact was computed from, why it is stale, and what its repair waits for. */
   public ExplainResponse explain(String key) {
     return cluster.await(() -> asyncClient.explain(key));

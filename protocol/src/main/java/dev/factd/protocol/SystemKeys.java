@@ -10,6 +10,9 @@ public final class SystemKeys {
    */
   public static final String GUARD_PREFIX = PREFIX + "guard/";
 
+  /** While the record with this prefix plus P exists, reads may define facts with the prefix P. */
+  public static final String DEFINE_ON_READ_PREFIX = PREFIX + "define-on-read/";
+
   /** The parts of staged writes; see {@link Stage}. */
   public static final String STAGE_PREFIX = PREFIX + "stage/";
 

@@ -94,6 +94,19 @@ final class ScopedTokenTest {
   }
 
   @Test
+  void lookupDefinesOnlyWhatItsTokenMayDefine() throws IOException {
+    try (FactdClient reader = connect("reader");
+        FactdClient feed = connect("writer-rates")) {
+      LookupOptions options = LookupOptions.DEFAULT;
+
+      assertDenied(() -> reader.lookupOrDefine(createDefinition("rate/new", "convert"), options));
+      assertDenied(() -> feed.lookupOrDefine(createDefinition("rate/new", "quote"), options));
+      assertThat(feed.lookupOrDefine(createDefinition("rate/new", "convert"), options).getMessage())
+          .contains("not enabled");
+    }
+  }
+
+  @Test
   void feedReadsOnlyItsPrefix() throws IOException {
     try (FactdClient feed = connect("writer-rates")) {
       var denied = feed.async().lookup("margin/1");

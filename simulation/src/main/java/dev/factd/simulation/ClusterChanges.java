@@ -23,12 +23,14 @@ final class ClusterChanges {
   private final Workload workload;
   private final boolean hasExpiries;
   private final boolean hasRollouts;
+  private final boolean hasDefiningReads;
 
   ClusterChanges(long seed, ClientTransport transport, Workload workload) {
     this.transport = transport;
     this.workload = workload;
     hasExpiries = seed % 6 == 1;
     hasRollouts = seed % 11 % 4 == 2;
+    hasDefiningReads = seed % 13 % 4 == 1;
   }
 
   void start() {
@@ -37,6 +39,9 @@ final class ClusterChanges {
     }
     if (hasRollouts) {
       workload.startRollouts();
+    }
+    if (hasDefiningReads) {
+      workload.startDefiningReads();
     }
   }
 

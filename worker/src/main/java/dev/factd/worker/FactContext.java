@@ -2,6 +2,7 @@ package dev.factd.worker;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.FencingToken;
 import dev.factd.protocol.Input;
 import dev.factd.protocol.InputKey;
@@ -51,6 +52,18 @@ public interface FactContext {
 
   default List<ByteString> readFacts(List<String> keys) {
     return readInputs(KeyKind.KEY_KIND_FACT, keys, Input::getValue);
+  }
+
+  /**
+   * Reads another fact. If it is undefined, it gets {@code definition}, which needs define on read
+   * for its key.
+   */
+  default ByteString readOrDefineFact(Definition definition) {
+    return readOrDefineFacts(List.of(definition)).get(0);
+  }
+
+  default List<ByteString> readOrDefineFacts(List<Definition> definitions) {
+    return readFacts(Lists.transform(definitions, Definition::getKey));
   }
 
   private <T> List<T> readInputs(KeyKind kind, List<String> keys, Function<Input, T> converter) {

@@ -8,6 +8,7 @@ import com.google.common.collect.Ordering;
 import com.google.protobuf.ByteString;
 import dev.factd.client.PermanentException;
 import dev.factd.client.internal.Keys;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FencingToken;
 import dev.factd.protocol.Input;
@@ -37,6 +38,7 @@ final class LeaseContext implements FactContext {
   private static final int MAX_UNINDEXED_COUNT = 8;
 
   private static final int MAX_READ_KEY_COUNT = 4096;
+  private static final int MAX_DEFINITION_BYTES = Limits.MAX_REQUEST_BYTES / 8;
 
   private final Task task;
   private final BiFunction<Task, ReadRequest, ReadResponse> reader;
@@ -53,6 +55,9 @@ final class LeaseContext implements FactContext {
 
   /** Covers the first {@code indexedCount} inputs. */
   private final Map<InputKey, Integer> indexesByKey = new HashMap<>();
+
+  /** Those of the current call of {@link #readOrDefineFacts}, by key. */
+  private Map<String, Definition> definitionsByKey = Map.of();
 
   private int indexedCount;
   private @Nullable LeaseEndedError abortError;
@@ -128,6 +133,21 @@ final class LeaseContext implements FactContext {
         .setCounter(task.id.counter());
   }
 
+  /** Asks for the first of {@code keys}, as many as the size of their definitions allows. */
+  private ReadRequest createReadRequest(List<InputKey> keys) {
+    ReadRequest.Builder request = createReadRequest().addAllUnreadIndexes(getUnreadIndexes());
+    int definitionBytes = 0;
+    for (int index = 0; index < keys.size() && definitionBytes < MAX_DEFINITION_BYTES; index++) {
+      request.addKeys(keys.get(index));
+      Definition definition = definitionsByKey.get(keys.get(index).getKey());
+      if (definition != null) {
+        request.addDefinitions(definition);
+        definitionBytes += definition.getSerializedSize();
+      }
+    }
+    return request.build();
+  }
+
   @Override
   public String getKey() {
     return task.lease.getKey();
@@ -150,9 +170,7 @@ final class LeaseContext implements FactContext {
 
   @Override
   public List<Input> readInputs(List<InputKey> keys) {
-    checkState(
-        Thread.currentThread().equals(ownerThread) && !isFinished,
-        "only the function's own thread may read inputs, and only until the function returns");
+    checkOwnerThread();
     if (abortError != null) {
       throw abortError;
     }
@@ -167,6 +185,31 @@ final class LeaseContext implements FactContext {
     }
     fetchInputs(List.copyOf(missingKeys));
     return recordReads(keys);
+  }
+
+  @Override
+  public List<ByteString> readOrDefineFacts(List<Definition> definitions) {
+    checkOwnerThread();
+    definitionsByKey = new HashMap<>();
+    try {
+      for (Definition definition : definitions) {
+        checkArgument(
+            definition.getSerializedSize() <= MAX_DEFINITION_BYTES,
+            "the definition of '%s' has more than %s bytes",
+            definition.getKey(),
+            MAX_DEFINITION_BYTES);
+        definitionsByKey.putIfAbsent(definition.getKey(), definition);
+      }
+      return FactContext.super.readOrDefineFacts(definitions);
+    } finally {
+      definitionsByKey = Map.of();
+    }
+  }
+
+  private void checkOwnerThread() {
+    checkState(
+        Thread.currentThread().equals(ownerThread) && !isFinished,
+        "only the function's own thread may read inputs, and only until the function returns");
   }
 
   private synchronized List<List<Input>> listReadBatches() {
@@ -209,12 +252,8 @@ final class LeaseContext implements FactContext {
     int fetchedCount = 0;
     while (fetchedCount < keys.size()) {
       ReadRequest request =
-          createReadRequest()
-              .addAllKeys(
-                  keys.subList(
-                      fetchedCount, Math.min(keys.size(), fetchedCount + MAX_READ_KEY_COUNT)))
-              .addAllUnreadIndexes(getUnreadIndexes())
-              .build();
+          createReadRequest(
+              keys.subList(fetchedCount, Math.min(keys.size(), fetchedCount + MAX_READ_KEY_COUNT)));
       if (rerunPolicy.shouldDeferRead(task)) {
         task.deferredRead = request;
         throw abortRun("the function runs again when its inputs have arrived");

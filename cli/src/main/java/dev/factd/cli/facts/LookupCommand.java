@@ -1,12 +1,15 @@
 package dev.factd.cli.facts;
 
+import com.google.protobuf.ByteString;
 import dev.factd.cli.common.ClientCommand;
 import dev.factd.cli.common.CommandException;
+import dev.factd.cli.common.Definitions;
 import dev.factd.cli.common.DurationConverter;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.LookupFormat;
 import dev.factd.client.FactdClient;
 import dev.factd.client.LookupOptions;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
@@ -46,6 +49,15 @@ public final class LookupCommand extends ClientCommand {
       description = "Return VALID values that all hold at one revision, and show that revision.")
   private boolean isConsistent;
 
+  @Option(
+      names = "--define",
+      paramLabel = "FUNCTION",
+      description = "Define an undefined KEY with this function; see define-on-read.")
+  private @Nullable String function;
+
+  @Option(names = "--parameters", paramLabel = "TEXT", description = "The parameters for --define.")
+  private String parameters = "";
+
   @Override
   protected int execute(FactdClient client) {
     if (wait.toMillis() > Limits.MAX_WAIT_MILLIS) {
@@ -56,10 +68,7 @@ public final class LookupCommand extends ClientCommand {
     if (maxStaleAge != null) {
       options = options.withStaleValue(maxStaleAge);
     }
-    LookupResponse response =
-        isConsistent
-            ? client.lookupConsistent(keys, options)
-            : LookupResponse.newBuilder().addAllResults(client.lookupAll(keys, options)).build();
+    LookupResponse response = lookUpFacts(client, options);
     int exitStatus = ExitStatus.OK;
     for (int i = 0; i < keys.size(); i++) {
       String key = keys.get(i);
@@ -79,6 +88,26 @@ public final class LookupCommand extends ClientCommand {
       exitStatus = Math.max(exitStatus, getExitStatus(result));
     }
     return exitStatus;
+  }
+
+  private LookupResponse lookUpFacts(FactdClient client, LookupOptions options) {
+    if (function == null) {
+      if (!parameters.isEmpty()) {
+        throw CommandException.createInvalidInput("--parameters needs --define");
+      }
+      return isConsistent
+          ? client.lookupConsistent(keys, options)
+          : LookupResponse.newBuilder().addAllResults(client.lookupAll(keys, options)).build();
+    }
+    if (keys.size() > 1 || isConsistent) {
+      throw CommandException.createInvalidInput("--define takes one KEY, without --consistent");
+    }
+    Definition definition =
+        Definitions.createDefinition(
+            keys.getFirst(), function, ByteString.copyFromUtf8(parameters), List.of(), List.of());
+    return LookupResponse.newBuilder()
+        .addResults(client.lookupOrDefine(definition, options))
+        .build();
   }
 
   private static int getExitStatus(LookupResult result) {

@@ -84,6 +84,7 @@ public final class Node implements NodeApi {
   private final SubscriptionCalls subscriptions;
   private final InspectionCalls inspections;
   private final FunctionCalls functions;
+  private final DefiningReads definingReads;
   private final StatusReader statusReader;
   private final Admission admission;
 
@@ -101,6 +102,11 @@ public final class Node implements NodeApi {
     this.subscriptions = new SubscriptionCalls(member, calls, writes);
     this.inspections = new InspectionCalls(member, calls);
     this.functions = new FunctionCalls(member, calls);
+    this.definingReads =
+        new DefiningReads(
+            member,
+            (request, baseRevision, sink) ->
+                lookUpAndDefine(request, baseRevision, member.loop, Cancellation.NONE, sink));
     this.statusReader = new StatusReader(member);
     this.defineQueue = new RequestQueue("defines", DEFINITION_WINDOW_COUNT, member.loop, null);
   }
@@ -246,7 +252,33 @@ public final class Node implements NodeApi {
       EventLoop loop,
       Cancellation cancellation,
       Consumer<LookupResponse> sink) {
-    member.lookups.lookup(request, loop, cancellation, sink);
+    if (request.getDefinitionsCount() == 0) {
+      member.lookups.lookup(request, loop, cancellation, sink);
+    } else {
+      var _ = lookUpAndDefine(request, 0, loop, cancellation, sink);
+    }
+  }
+
+  private CompletableFuture<?> lookUpAndDefine(
+      LookupRequest request,
+      long baseRevision,
+      EventLoop loop,
+      Cancellation cancellation,
+      Consumer<LookupResponse> sink) {
+    DefiningLookup lookup =
+        new DefiningLookup(
+            member,
+            definitions -> define(definitions.setBaseRevision(baseRevision).build(), cancellation),
+            request,
+            loop,
+            cancellation,
+            sink);
+    return admit(request, lookup::start)
+        .exceptionally(
+            error -> {
+              lookup.refuseKeys(error);
+              return null;
+            });
   }
 
   @Override
@@ -332,7 +364,11 @@ public final class Node implements NodeApi {
         sink,
         monitored ->
             new WorkStream(
-                member.shards, member.loop, member.getMemoryAdmission().getBudgets(), monitored));
+                member.shards,
+                member.loop,
+                member.getMemoryAdmission().getBudgets(),
+                definingReads,
+                monitored));
   }
 
   @Override

@@ -29,10 +29,17 @@ final class WorkStream implements Session<WorkRequest> {
   private final EventLoop loop;
   private final Sink<WorkResponse> sink;
   private final HeapBudgets budgets;
+  private final DefiningReads definingReads;
   private @Nullable WorkerSession session;
   private boolean isClosed;
 
-  WorkStream(LocalShards shards, EventLoop loop, HeapBudgets budgets, Sink<WorkResponse> sink) {
+  WorkStream(
+      LocalShards shards,
+      EventLoop loop,
+      HeapBudgets budgets,
+      DefiningReads definingReads,
+      Sink<WorkResponse> sink) {
+    this.definingReads = definingReads;
     this.shards = shards;
     this.loop = loop;
     this.budgets = budgets;
@@ -142,6 +149,8 @@ final class WorkStream implements Session<WorkRequest> {
     ShardReplica replica = shards.getReplica(read.getShard());
     if (replica == null) {
       refuse.run();
+    } else if (read.getDefinitionsCount() > 0) {
+      definingReads.serveRead(replica, worker, read, refuse);
     } else {
       replica.runAsLeader(leader -> leader.getRepairs().receiveRead(worker, read), refuse);
     }

@@ -205,6 +205,11 @@ final class InputWaits {
       attempt.isRestored =
           blocker != null && blocker.getStatus() == InputStatus.INPUT_STATUS_UNKNOWN;
     }
+    if (blocker != null && mayRunDefine(task, blocker)) {
+      task.getOrCreateHistory().undefinedInputHash = blocker.getRef().getHash();
+      skipMissingInputs(task);
+      return;
+    }
     if (attempt != null && !attempt.requiredInputs.isEmpty() && !attempt.isRestored) {
       if (blocker != null && blocker.isBlocked()) {
         mergeInputs(task, attempt, wait);
@@ -242,6 +247,14 @@ final class InputWaits {
     } else {
       skipMissingInputs(task);
     }
+  }
+
+  /** Whether {@code input} is undefined, and another run may read it with a definition. */
+  private boolean mayRunDefine(Task task, RequestedInput input) {
+    long hash = input.getRef().getHash();
+    return input.getUndefinedFactHash() == hash
+        && (task.history == null || task.history.undefinedInputHash != hash)
+        && evidence.getSystemRecords().isDefinableOnRead(input.getRef().getKeyText());
   }
 
   /**

@@ -53,6 +53,9 @@ final class LeaseHistory {
    */
   boolean hasFewerMissingInputs;
 
+  /** The undefined input for which the task has run again, and which that run has not defined. */
+  long undefinedInputHash;
+
   /** Reads that were parked because no input arrived. */
   int readTimeoutCount;
 

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the reads of inputs that a lease did not carry, and parks a task on a stale one. */
 final class LeaseReads {
@@ -74,15 +75,42 @@ final class LeaseReads {
     this.runAdmission = runAdmission;
   }
 
-  void receiveRead(WorkerSession session, ReadRequest request) {
+  /** Answers the read if its lease has ended. */
+  @Nullable ActiveLease findLeaseOrAnswer(WorkerSession session, ReadRequest request) {
     long now = term.loop().getNanoTime();
     ActiveLease lease = leases.findLive(request.getTerm(), request.getCounter(), now);
-    if (lease == null || !lease.offer.getSession().equals(session)) {
-      Outcome cause = leases.findEndCause(request.getTerm(), request.getCounter());
-      session.answerRead(
-          request, Objects.requireNonNullElse(cause, Outcome.OUTCOME_TOKEN_SUPERSEDED));
+    if (lease != null && lease.offer.getSession().equals(session)) {
+      return lease;
+    }
+    Outcome cause = leases.findEndCause(request.getTerm(), request.getCounter());
+    session.answerRead(
+        request, Objects.requireNonNullElse(cause, Outcome.OUTCOME_TOKEN_SUPERSEDED));
+    return null;
+  }
+
+  void refuseDefinitions(WorkerSession session, ReadRequest request, @Nullable String failure) {
+    ActiveLease lease = findLeaseOrAnswer(session, request);
+    if (lease == null) {
       return;
     }
+    lease.takePendingRead();
+    if (failure == null) {
+      // The lease must not keep its slot: only repairs make room in a full backlog.
+      session.answerRead(request, Outcome.OUTCOME_PARKED);
+      leases.deferForMemory(lease, Outcome.OUTCOME_PARKED);
+    } else {
+      session.answerRead(request, Outcome.OUTCOME_DEFINITION_REFUSED);
+      Computation read = lease.computation.withoutInputs(request.getUnreadIndexesList());
+      leases.fail(lease, read, failure, Outcome.OUTCOME_DEFINITION_REFUSED);
+    }
+  }
+
+  void receiveRead(WorkerSession session, ReadRequest request) {
+    ActiveLease lease = findLeaseOrAnswer(session, request);
+    if (lease == null) {
+      return;
+    }
+    long now = term.loop().getNanoTime();
     lease.takePendingRead();
     if (request.getKeysCount() == 0) {
       lease.recordStart(now);

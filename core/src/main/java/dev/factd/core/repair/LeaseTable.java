@@ -293,8 +293,8 @@ final class LeaseTable {
     Attempt attempt = tasks.recordAttempt(task, computation, List.of());
     attempt.failedOffer = lease.offer;
     attempt.count++;
-    // A limit of the nodes says nothing about the worker.
-    if (cause != Outcome.OUTCOME_LIMIT_EXCEEDED) {
+    // A limit or a setting of the nodes says nothing about the worker.
+    if (cause != Outcome.OUTCOME_LIMIT_EXCEEDED && cause != Outcome.OUTCOME_DEFINITION_REFUSED) {
       lease.offer.recordFailure();
     }
     tasks.recordFailedRun(task, attempt, message, areInputsOmitted);

@@ -374,6 +374,24 @@ public final class ShardRepairs {
     reads.receiveRead(session, request);
   }
 
+  /** Returns whether the read's lease is held. Otherwise it answers the read. */
+  public boolean admitDefinitions(WorkerSession session, ReadRequest request) {
+    ActiveLease lease = reads.findLeaseOrAnswer(session, request);
+    if (lease == null) {
+      return false;
+    }
+    lease.task.getOrCreateHistory().undefinedInputHash = 0;
+    // A delete of the fact ends its lease.
+    definitions.applyStatusChange(lease.task.hash);
+    return reads.findLeaseOrAnswer(session, request) != null;
+  }
+
+  /** Ends the read's lease. The fact is FAILED, or without {@code failure} runs again later. */
+  public void refuseDefinitions(
+      WorkerSession session, ReadRequest request, @Nullable String failure) {
+    reads.refuseDefinitions(session, request, failure);
+  }
+
   /** Makes sure that a stale fact that was read has a repair, and returns its failure, if any. */
   public @Nullable String reportStaleRead(FactRecord applied) {
     FactRecord record =

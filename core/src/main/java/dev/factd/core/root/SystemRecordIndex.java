@@ -12,13 +12,14 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The guards and sources among the evidence records, which a hash table cannot list by prefix. The
- * node loop writes it.
+ * The guards, sources and define-on-read prefixes among the evidence records, which a hash table
+ * cannot list by prefix. The node loop writes it.
  */
 public final class SystemRecordIndex {
   private static final ByteString SYSTEM_PREFIX = ByteString.copyFromUtf8(SystemKeys.PREFIX);
 
   private final NavigableSet<String> guardedPrefixes = new ConcurrentSkipListSet<>();
+  private final NavigableSet<String> definablePrefixes = new ConcurrentSkipListSet<>();
   private final NavigableSet<String> sourceNames = new TreeSet<>();
   // The guards that the revision being applied deletes.
   private final Set<String> endingGuards = new HashSet<>();
@@ -31,9 +32,18 @@ public final class SystemRecordIndex {
 
   /** Returns a guarded prefix of {@code key}, or null. Any thread may call it. */
   public @Nullable String findGuardedPrefix(String key) {
-    String candidate = guardedPrefixes.floor(key);
+    return findPrefix(guardedPrefixes, key);
+  }
+
+  /** Whether a read may define this fact. Any thread may call it. */
+  public boolean isDefinableOnRead(String factKey) {
+    return findPrefix(definablePrefixes, factKey) != null;
+  }
+
+  private static @Nullable String findPrefix(NavigableSet<String> prefixes, String key) {
+    String candidate = prefixes.floor(key);
     while (candidate != null && !key.startsWith(candidate)) {
-      candidate = guardedPrefixes.floor(Strings.commonPrefix(candidate, key));
+      candidate = prefixes.floor(Strings.commonPrefix(candidate, key));
     }
     return candidate;
   }
@@ -60,6 +70,13 @@ public final class SystemRecordIndex {
       } else {
         guardedPrefixes.add(prefix);
         hasGuard = true;
+      }
+    } else if (key.startsWith(SystemKeys.DEFINE_ON_READ_PREFIX)) {
+      String prefix = key.substring(SystemKeys.DEFINE_ON_READ_PREFIX.length());
+      if (record.isDeleted()) {
+        definablePrefixes.remove(prefix);
+      } else {
+        definablePrefixes.add(prefix);
       }
     } else if (key.startsWith(SystemKeys.SOURCE_PREFIX)) {
       String suffix = key.substring(SystemKeys.SOURCE_PREFIX.length());

@@ -330,6 +330,11 @@ final class FactdService extends FactdGrpc.FactdImplBase {
           new RequestException(
               ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
               "is_consistent needs a single response; call Lookup, not StreamLookups"));
+    } else if (request.getDefinitionsCount() > 0) {
+      stream.fail(
+          new RequestException(
+              ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
+              "only Lookup accepts definitions, not StreamLookups"));
     } else {
       authorizedNode.lookup(
           request,

@@ -70,12 +70,17 @@ public record AuthorizedNode(NodeApi node, Caller caller) {
         () -> node.getEvidence(request));
   }
 
-  /** Runs {@code lookup} if all keys of {@code request} are permitted. */
+  /** Runs {@code lookup} if all keys and definitions of {@code request} are permitted. */
   public CompletableFuture<LookupResponse> lookupAll(
       LookupRequest request, Supplier<CompletableFuture<LookupResponse>> lookup) {
-    return caller.hasAllKeys()
+    return caller.hasAllKeys() && request.getDefinitionsCount() == 0
         ? lookup.get()
-        : callIfPermitted(() -> request.getKeysList().forEach(caller::checkKey), lookup);
+        : callIfPermitted(
+            () -> {
+              request.getKeysList().forEach(caller::checkKey);
+              request.getDefinitionsList().forEach(caller::checkDefinition);
+            },
+            lookup);
   }
 
   /** Refuses each key by itself, because an SDK puts the keys of several callers into a request. */

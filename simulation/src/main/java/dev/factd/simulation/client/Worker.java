@@ -212,7 +212,12 @@ public final class Worker {
       }
       Program.Result result = job.runProgram();
       if (result instanceof Program.Suspended suspended) {
-        sendRequest(job.createReadRequest(suspended.key()));
+        WorkRequest.Builder read = job.createReadRequest(suspended.key()).toBuilder();
+        if (!suspended.key().isEvidence()) {
+          read.getReadsBuilder(0)
+              .addAllDefinitions(catalog.listReadDefinitions(suspended.key().name()));
+        }
+        sendRequest(read.build());
         return;
       }
       long computeNanos = job.getProgram().computeNanos();

@@ -13,6 +13,7 @@ import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.cluster.SimulatedCluster;
@@ -103,6 +104,15 @@ public final class Workload {
     writeLoad.startExpiringFeed(() -> isActive);
   }
 
+  /** Enables define on read for all keys. Reads then carry definitions until the load stops. */
+  public void startDefiningReads() {
+    new Writer(cluster, transport)
+        .sendWrite(
+            WriteRequest.newBuilder()
+                .addChanges(Writer.createPut(SystemKeys.DEFINE_ON_READ_PREFIX, 0)),
+            _ -> catalog.setDefinedOnRead(isActive));
+  }
+
   /** Adds rollouts to the started load, of versions that no other write sets. */
   public void startRollouts() {
     List<Integer> versions = List.of(1_001, 1_002);
@@ -118,6 +128,7 @@ public final class Workload {
 
   /** Stops new requests and client faults. Workers and subscribers go on. */
   public void stop() {
+    catalog.setDefinedOnRead(false);
     isActive = false;
     workers.forEach(worker -> worker.setFaultProbability(0));
     for (Subscriber subscriber : subscribers) {
@@ -294,6 +305,9 @@ public final class Workload {
     do {
       request.addKeys(graph.drawFactKey());
     } while (random.nextBoolean());
+    if (request.getFirstId() % 5 == 0) {
+      request.addAllDefinitions(catalog.listReadDefinitions(request.getKeys(0)));
+    }
     if (request.getFirstId() % 2 == 0) {
       transport.sendLookup(nodeId, request.build(), (key, result) -> {});
     } else {

@@ -16,6 +16,18 @@ import java.util.Objects;
 public final class Catalog {
   private final List<Program> programs = new ArrayList<>();
   private final Map<String, Definition> initialDefinitions = new LinkedHashMap<>();
+  private boolean isDefinedOnRead;
+
+  /** Sets whether lookups and workers' reads carry the initial definitions. */
+  public void setDefinedOnRead(boolean isDefinedOnRead) {
+    this.isDefinedOnRead = isDefinedOnRead;
+  }
+
+  /** Returns the definitions that a read of this fact carries. */
+  public List<Definition> listReadDefinitions(String factKey) {
+    Definition definition = isDefinedOnRead ? initialDefinitions.get(factKey) : null;
+    return definition == null ? List.of() : List.of(definition);
+  }
 
   public Definition createDefinition(String factKey, Program program, List<Key> inputHints) {
     programs.add(program);

@@ -250,4 +250,11 @@ public final class History {
           });
     }
   }
+
+  /** Records an attempt that starts now. Set its end once it has certainly taken effect. */
+  Interval addDefineAttempt(String factKey) {
+    Interval attempt = new Interval(scheduler.getTimeNanos(), NEVER);
+    defineAttempts.computeIfAbsent(factKey, _ -> new ArrayList<>()).add(attempt);
+    return attempt;
+  }
 }

@@ -8,6 +8,8 @@ import static dev.factd.simulation.runtime.Invariant.REQUEST_IS_ANSWERED;
 import static dev.factd.simulation.runtime.Invariant.RULE_10_RETRY_APPLIES_ONCE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
@@ -70,8 +72,8 @@ import dev.factd.simulation.oracle.History.Instant;
 import dev.factd.simulation.oracle.History.KnownVersions;
 import dev.factd.simulation.oracle.History.Listing;
 import dev.factd.simulation.runtime.Scheduler;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -168,17 +170,14 @@ public final class RecordingNode implements NodeApi {
   @Override
   public CompletableFuture<DefineResponse> define(
       DefineRequest request, Cancellation cancellation) {
-    History.Interval attempt = new History.Interval(scheduler.getTimeNanos(), History.NEVER);
-    for (Definition definition : request.getDefinitionsList()) {
-      history
-          .defineAttempts
-          .computeIfAbsent(definition.getKey(), key -> new ArrayList<>())
-          .add(attempt);
-    }
+    List<History.Interval> attempts =
+        request.getDefinitionsList().stream()
+            .map(definition -> history.addDefineAttempt(definition.getKey()))
+            .toList();
     return observeCall(
         request,
         node.define(request, cancellation),
-        response -> attempt.endNanos = scheduler.getTimeNanos());
+        _ -> attempts.forEach(attempt -> attempt.endNanos = scheduler.getTimeNanos()));
   }
 
   @Override
@@ -191,6 +190,14 @@ public final class RecordingNode implements NodeApi {
     List<KnownVersions> known =
         request.getKeysList().stream().map(history::getKnownVersions).toList();
     BitSet answeredIndexes = new BitSet();
+    ListMultimap<String, History.Interval> defineAttempts = ArrayListMultimap.create();
+    for (Definition definition : request.getDefinitionsList()) {
+      for (int count = Collections.frequency(request.getKeysList(), definition.getKey());
+          count > 0;
+          count--) {
+        defineAttempts.put(definition.getKey(), history.addDefineAttempt(definition.getKey()));
+      }
+    }
     traceMessage("receives", request);
     requireAnswer(request, () -> answeredIndexes.cardinality() == request.getKeysCount());
     node.lookup(
@@ -206,11 +213,21 @@ public final class RecordingNode implements NodeApi {
                 !answeredIndexes.get(index),
                 () -> "second result " + result + " for " + request);
             answeredIndexes.set(index);
+            finishDefineAttempt(defineAttempts.get(request.getKeys(index)), result);
             recordLookup(request.getKeys(index), start, known.get(index), result);
             recordValue(request.getKeys(index), result);
           }
           sink.accept(response);
         });
+  }
+
+  /** A lookup that was neither refused nor denied its definition has the effect of a Define. */
+  private void finishDefineAttempt(List<History.Interval> attempts, LookupResult result) {
+    boolean isDenied =
+        result.getStatus() == FactStatus.FACT_STATUS_NOT_FOUND && !result.getMessage().isEmpty();
+    if (!attempts.isEmpty() && !isDenied && result.getStatus() != FactStatus.FACT_STATUS_REFUSED) {
+      attempts.removeFirst().endNanos = scheduler.getTimeNanos();
+    }
   }
 
   private void recordLookup(String key, Instant start, KnownVersions known, LookupResult result) {

@@ -63,6 +63,9 @@ final class WorkRecorder {
       startNanosByGrant.putIfAbsent(
           getGrant(start.getShard(), start.getTerm(), start.getCounter()), lastRequestNanos);
     }
+    request.getReadsList().stream()
+        .flatMap(read -> read.getDefinitionsList().stream())
+        .forEach(definition -> history.addDefineAttempt(definition.getKey()));
     for (ResultBatch batch : request.getResultsList()) {
       for (Result result : batch.getResultsList()) {
         Grant grant = getGrant(batch.getShard(), batch.getTerm(), result.getCounter());

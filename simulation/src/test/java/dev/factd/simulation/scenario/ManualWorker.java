@@ -132,6 +132,11 @@ final class ManualWorker {
     return List.copyOf(outcomes);
   }
 
+  void startRead(Job job, WorkRequest request) {
+    readingJobs.add(job);
+    stream.sendRequest(request);
+  }
+
   void startRead(Job job, Key key, Key... furtherKeys) {
     readingJobs.add(job);
     WorkRequest.Builder request = job.createReadRequest(key).toBuilder();

@@ -141,6 +141,21 @@ class CommandsTest {
   }
 
   @Test
+  void definesOnReadOnlyUnderAnEnabledPrefix() {
+    String lookup = "lookup --wait 60s --define echo --parameters ";
+    assertThat(run(lookup + "one n/a").assertStatus(ExitStatus.NOT_FOUND).output())
+        .contains("define on read is not enabled");
+    runOk("define-on-read enable n/");
+    assertThat(runOk("define-on-read list").output()).isEqualTo("n/*\n");
+    assertThat(runOk(lookup + "one n/a").output()).endsWith("  one\n");
+
+    runOk("define-on-read disable n/");
+
+    assertThat(runOk(lookup + "two n/a").output()).endsWith("  one\n");
+    run(lookup + "two n/b").assertStatus(ExitStatus.NOT_FOUND);
+  }
+
+  @Test
   void deletesByPrefix() {
     runOk("put p/a 1 p/b 2 p-other 3");
     runOk("define p/a echo one");

@@ -141,6 +141,12 @@ public final class JavaDriver {
             result.getStatus().name(),
             result.hasStaleValue() ? result.getStaleValue().toStringUtf8() : null);
       }
+      case "lookup_or_define" -> {
+        Definition definition =
+            createDefinition(name, call.path(2).asText(), toBytes(call.path(3)));
+        yield formatResults(
+            List.of(client.lookupOrDefine(definition, toLookupOptions(call.path(4)))));
+      }
       case "lookup_consistent" -> {
         LookupResponse response =
             client.lookupConsistent(toKeys(call.path(1)), toLookupOptions(call.path(2)));
@@ -237,17 +243,15 @@ public final class JavaDriver {
             .toList());
   }
 
+  private static Definition createDefinition(String key, String function, ByteString script) {
+    return Definition.newBuilder().setKey(key).setFunction(function).setParameters(script).build();
+  }
+
   private List<String> defineFacts(String function, JsonNode scripts) {
     List<Definition> definitions =
         scripts
             .propertyStream()
-            .map(
-                script ->
-                    Definition.newBuilder()
-                        .setKey(script.getKey())
-                        .setFunction(function)
-                        .setParameters(toBytes(script.getValue()))
-                        .build())
+            .map(script -> createDefinition(script.getKey(), function, toBytes(script.getValue())))
             .toList();
     return client.defineAll(definitions).getConflictingKeysList();
   }
@@ -287,6 +291,11 @@ public final class JavaDriver {
     return switch (parts.getFirst()) {
       case "evidence" -> context.readEvidence(argument).orElse(copyFromUtf8("-"));
       case "fact" -> context.readFact(argument);
+      case "define" -> {
+        List<String> fields = Splitter.on(',').limit(3).splitToList(argument);
+        yield context.readOrDefineFact(
+            createDefinition(fields.get(0), fields.get(1), copyFromUtf8(fields.get(2))));
+      }
       case "run" -> runStep(context, runStep(context, "evidence:" + argument).toStringUtf8());
       case "catch" -> {
         try {
