@@ -45,5 +45,5 @@ inputs in every bucket can commit only between two steps.
 
 - A commit of release 0.5.0 or earlier names no bucket, so all such facts of a function go stale at its first step.
 - An aggregate over a function has up to 1,024 more entries, and is repaired after each step. With many of them, simulation seeds moved only 4 buckets a second.
-  That first looked like a stall; the simulation now gives each tenth of a rollout its own timeout.
+  On a link of 200 kB/s it was 4% in 90 s. The simulation therefore requires progress, and pauses a rollout that still advances after 90 s.
 - The cost of the bucket entries to lookups and commits outside a rollout was not measured on its own.

@@ -10,6 +10,7 @@ import dev.factd.protocol.Rollout;
 import dev.factd.protocol.RolloutState;
 import dev.factd.simulation.client.ClientTransport;
 import dev.factd.simulation.client.Workload;
+import dev.factd.simulation.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,13 +20,17 @@ import java.util.function.Function;
  * state is computed.
  */
 final class ClusterChanges {
+  private static final long MAX_ROLLOUT_NANOS = 90 * Scheduler.SECOND;
+
+  private final Scheduler scheduler;
   private final ClientTransport transport;
   private final Workload workload;
   private final boolean hasExpiries;
   private final boolean hasRollouts;
   private final boolean hasDefiningReads;
 
-  ClusterChanges(long seed, ClientTransport transport, Workload workload) {
+  ClusterChanges(long seed, Scheduler scheduler, ClientTransport transport, Workload workload) {
+    this.scheduler = scheduler;
     this.transport = transport;
     this.workload = workload;
     hasExpiries = seed % 6 == 1;
@@ -58,26 +63,34 @@ final class ClusterChanges {
                   .toList());
     }
     if (hasRollouts) {
-      for (Rollout rollout : findRunningRollouts(convergence)) {
-        waitForRollout(convergence, rollout.getFunction());
-      }
+      waitForRollouts(convergence);
     }
   }
 
-  /** Wide aggregates are repaired after every step, so each tenth has a timeout of its own. */
-  private void waitForRollout(Convergence convergence, String function) {
-    for (int tenth = 1; tenth <= 11; tenth++) {
-      int percent = 10 * tenth;
-      convergence.waitUntilEmpty(
-          CLUSTER_CONVERGES,
-          "rollouts do not advance",
-          () ->
-              findRunningRollouts(convergence).stream()
-                  .filter(
-                      rollout ->
-                          rollout.getFunction().equals(function)
-                              && rollout.getMovedPercent() < percent)
-                  .toList());
+  /**
+   * Every rollout must keep moving facts until it ends. With wide aggregates and a slow network
+   * that takes thousands of seconds, so an operator then pauses those that have just advanced.
+   */
+  private void waitForRollouts(Convergence convergence) {
+    long deadlineNanos = scheduler.getTimeNanos() + MAX_ROLLOUT_NANOS;
+    for (List<Rollout> running = findRunningRollouts(convergence);
+        !running.isEmpty();
+        running = findRunningRollouts(convergence)) {
+      boolean isOverdue = scheduler.getTimeNanos() > deadlineNanos;
+      for (Rollout earlier : running) {
+        convergence.waitUntilEmpty(
+            CLUSTER_CONVERGES,
+            "rollouts do not advance",
+            () ->
+                findRunningRollouts(convergence).stream()
+                    .filter(rollout -> rollout.getFunction().equals(earlier.getFunction()))
+                    .filter(rollout -> rollout.getMovedPercent() <= earlier.getMovedPercent())
+                    .toList());
+        if (isOverdue) {
+          workload.pauseRollout(earlier.getFunction());
+        }
+      }
+      scheduler.runFor(Scheduler.SECOND);
     }
   }
 

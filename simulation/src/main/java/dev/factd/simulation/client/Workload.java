@@ -5,10 +5,13 @@ import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
 import com.google.common.collect.Maps;
 import dev.factd.core.api.NodeApi;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.Notice;
+import dev.factd.protocol.RolloutAction;
+import dev.factd.protocol.RolloutChange;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.ShardStatus;
@@ -102,6 +105,17 @@ public final class Workload {
   /** Adds records with a time to live to the started load. */
   public void startExpiringFeed() {
     writeLoad.startExpiringFeed(() -> isActive);
+  }
+
+  public void pauseRollout(String function) {
+    RolloutChange.Builder pause =
+        RolloutChange.newBuilder()
+            .setFunction(function)
+            .setAction(RolloutAction.ROLLOUT_ACTION_PAUSE);
+    new Writer(cluster, transport)
+        .sendWrite(
+            WriteRequest.newBuilder().addChanges(Change.newBuilder().setChangeRollout(pause)),
+            _ -> {});
   }
 
   /** Enables define on read for all keys. Reads then carry definitions until the load stops. */
