@@ -40,6 +40,18 @@ class MutatedRequestTest {
   private static final int UNKNOWN_FIELD_NUMBER = 999;
   private static final int ROUND_COUNT = 60;
   private static final List<String> STRINGS = List.of("a", "a", "b", "c", "{a}é", "\0", "");
+  private static final List<Double> DOUBLES =
+      List.of(
+          0.0,
+          -0.0,
+          -1.0,
+          1.0,
+          100.0,
+          100.1,
+          Double.MIN_VALUE,
+          Double.NaN,
+          Double.POSITIVE_INFINITY,
+          Double.NEGATIVE_INFINITY);
   private static final List<Long> NUMBERS = List.of(0L, 1L, 1L, 1L, 2L, -1L, Long.MIN_VALUE);
 
   private final Random random = new Random(1);
@@ -121,7 +133,8 @@ class MutatedRequestTest {
       case BOOLEAN -> random.nextBoolean();
       case ENUM -> field.getEnumType().findValueByNumberCreatingIfUnknown((int) number);
       case MESSAGE -> fillMessage(parent.newBuilderForField(field), depth + 1);
-      case FLOAT, DOUBLE -> throw new IllegalArgumentException("no values for " + field);
+      case DOUBLE -> DOUBLES.get(random.nextInt(DOUBLES.size()));
+      case FLOAT -> throw new IllegalArgumentException("no values for " + field);
     };
   }
 
