@@ -316,6 +316,7 @@ public final class ReplicaIndex implements FactStore.Listener {
         budget -= page.size();
         checkDependents();
       } else if (nextKeyIndex < change.hashes.length) {
+        evidence.prefetchVersionGroup(LongArrayList.wrap(change.hashes), nextKeyIndex);
         long hash = change.hashes[nextKeyIndex++];
         // The search of a later change in the queue replaces this one.
         long version = evidence.getVersion(hash);

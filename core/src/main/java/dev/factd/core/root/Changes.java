@@ -12,7 +12,6 @@ import dev.factd.protocol.WriteResponse;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
-import java.util.List;
 
 /** Hashes the key that a change writes. */
 final class Changes {
@@ -28,18 +27,19 @@ final class Changes {
   }
 
   /**
-   * Returns the keys that the entry's applied writes name. {@code responses} is parallel to them. A
-   * retry of a write that an earlier entry has applied does not count.
+   * Returns the keys that the entry's applied writes name. A retry of a write that an earlier entry
+   * has applied does not count.
    */
-  static long[] collectWrittenHashes(
-      long revision, List<WriteRequest> requests, List<WriteResponse> responses) {
-    LongSet hashes = new LongOpenHashSet();
-    for (int index = 0; index < responses.size(); index++) {
-      if (responses.get(index).getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
-          && Revisions.getEntryRevision(responses.get(index)) == revision) {
-        for (Change change : requests.get(index).getChangesList()) {
-          if (hasDependents(change)) {
-            hashes.add(getHash(change));
+  static long[] collectWrittenHashes(long revision, RootState.Applied applied) {
+    LongSet hashes = new LongOpenHashSet(applied.changedHashes().size());
+    for (int index = 0; index < applied.responses().size(); index++) {
+      WriteResponse response = applied.responses().get(index);
+      if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
+          && Revisions.getEntryRevision(response) == revision) {
+        long[] writeHashes = applied.hashesByWrite().get(index);
+        for (int position = 0; position < writeHashes.length; position++) {
+          if (hasDependents(applied.requests().get(index).getChanges(position))) {
+            hashes.add(writeHashes[position]);
           }
         }
       }

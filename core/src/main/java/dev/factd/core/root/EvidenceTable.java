@@ -21,6 +21,8 @@ public final class EvidenceTable {
   /** How many changes {@link #getRecentChange} retains. */
   public static final int RECENT_CHANGE_COUNT = 4096;
 
+  private static final int PREFETCH_GROUP_SIZE = 64;
+
   private final ByteWriter writer = new ByteWriter();
   private final AtomicLongArray recentChanges = new AtomicLongArray(RECENT_CHANGE_COUNT);
   private final AtomicLong changeCount = new AtomicLong();
@@ -123,6 +125,29 @@ public final class EvidenceTable {
   /** See {@link dev.factd.core.table.LongTable#prefetch}. */
   public void prefetchVersion(long hash) {
     rows.versions[KeyHash.getKind(hash)].prefetch(hash);
+  }
+
+  /**
+   * Call before {@link #getVersion} of each of {@code hashes} in turn. The cache misses of a group
+   * then overlap.
+   */
+  public void prefetchVersionGroup(LongList hashes, int index) {
+    if (index % PREFETCH_GROUP_SIZE == 0) {
+      for (int next = index; next < Math.min(hashes.size(), index + PREFETCH_GROUP_SIZE); next++) {
+        prefetchVersion(hashes.getLong(next));
+      }
+    }
+  }
+
+  /** Starts to load all that a change of each evidence key in {@code hashes} reads and writes. */
+  void prefetchRows(LongList hashes) {
+    for (int start = 0; start < hashes.size(); start += PREFETCH_GROUP_SIZE) {
+      LongList group = hashes.subList(start, Math.min(hashes.size(), start + PREFETCH_GROUP_SIZE));
+      for (int index = 0; index < group.size(); index++) {
+        rows.versions[KeyHash.EVIDENCE].prefetch(group.getLong(index));
+      }
+      rows.records[KeyHash.EVIDENCE].prefetchAll(group);
+    }
   }
 
   public boolean isTombstone(long hash) {

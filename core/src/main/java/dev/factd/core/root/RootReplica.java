@@ -268,7 +268,7 @@ public final class RootReplica implements StateMachine {
     listener.onRevision(
         revision,
         applied.changedHashes().toLongArray(),
-        Changes.collectWrittenHashes(revision, applied.requests(), applied.responses()));
+        Changes.collectWrittenHashes(revision, applied));
     if (isLayoutChange) {
       listener.onLayoutChange(state.layout);
     }

@@ -42,7 +42,10 @@ final class RootState {
    * staged changes.
    */
   record Applied(
-      LongArrayList changedHashes, List<WriteRequest> requests, List<WriteResponse> responses) {}
+      LongArrayList changedHashes,
+      List<WriteRequest> requests,
+      List<long[]> hashesByWrite,
+      List<WriteResponse> responses) {}
 
   /** A row, and the index in the entry of the write that produced it. */
   private record StagedRow(RootRecord row, int writeIndex) {}
@@ -97,12 +100,18 @@ final class RootState {
     }
     List<WriteResponse> responses = new ArrayList<>(entry.getWritesCount());
     List<WriteRequest> requests = new ArrayList<>(entry.getWritesCount());
+    List<long[]> hashesByWrite = prefetchWrites(entry.getWritesList());
     for (LoggedWrite write : entry.getWritesList()) {
       WriteRequest request = write.getRequest();
+      int index = responses.size();
       WriteResponse response = history.findResult(request.getId());
       if (response == null) {
-        request = request.hasStage() ? StagedWrites.expandWrite(request, this::getRow) : request;
-        response = applyWrite(revision, request, write.getHeldMs(), responses.size());
+        if (request.hasStage()) {
+          request = StagedWrites.expandWrite(request, this::getRow);
+          hashesByWrite.set(index, hashChanges(request));
+        }
+        response =
+            applyWrite(revision, request, hashesByWrite.get(index), write.getHeldMs(), index);
       }
       requests.add(request);
       responses.add(response);
@@ -144,7 +153,30 @@ final class RootState {
     confirmedRevision = Math.max(confirmedRevision, entry.getStableRevision());
     table.dropTombstones(entry.getDropTombstonesThrough());
     table.setRevision(revision);
-    return new Applied(changedHashes, requests, responses);
+    return new Applied(changedHashes, requests, hashesByWrite, responses);
+  }
+
+  /** Returns the key hashes of each write. Apart, each of their rows would cost a cache miss. */
+  private List<long[]> prefetchWrites(List<LoggedWrite> writes) {
+    List<long[]> hashesByWrite = new ArrayList<>(writes.size());
+    LongArrayList allHashes = new LongArrayList();
+    for (LoggedWrite write : writes) {
+      long[] hashes = hashChanges(write.getRequest());
+      hashesByWrite.add(hashes);
+      allHashes.addElements(allHashes.size(), hashes);
+    }
+    table.prefetchRows(allHashes);
+    history.prefetchWrites(writes, hashesByWrite);
+    return hashesByWrite;
+  }
+
+  private long[] hashChanges(WriteRequest request) {
+    long[] hashes = new long[request.getChangesCount()];
+    for (int index = 0; index < hashes.length; index++) {
+      Change change = request.getChanges(index);
+      hashes[index] = isFormatOne ? Changes.getFormatOneHash(change) : Changes.getHash(change);
+    }
+    return hashes;
   }
 
   /** Most evidence records are written once, so their first version has no times. */
@@ -218,14 +250,10 @@ final class RootState {
   }
 
   private WriteResponse applyWrite(
-      long revision, WriteRequest request, int heldMillis, int writeIndex) {
+      long revision, WriteRequest request, long[] hashes, int heldMillis, int writeIndex) {
     WriteId id = request.getId();
     WriteResponse.Builder response =
         WriteResponse.newBuilder().setRevision(revision).setHeldMs(heldMillis);
-    long[] hashes =
-        request.getChangesList().stream()
-            .mapToLong(isFormatOne ? Changes::getFormatOneHash : Changes::getHash)
-            .toArray();
     if (history.isExpired(id) || (!isBeforeFormatThree && isPartlyOvertaken(request, hashes))) {
       return WriteHistory.buildResponse(
           response.setOutcome(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED));

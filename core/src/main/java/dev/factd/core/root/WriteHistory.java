@@ -2,16 +2,19 @@ package dev.factd.core.root;
 
 import static dev.factd.core.root.HistoryRing.NO_SLOT;
 
-import com.google.common.hash.Hashing;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.LoggedWrite;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,9 @@ final class WriteHistory {
   private static final long CHANGE_FENCE = 0x9E3779B97F4A7C15L;
   private static final long CONDITION_FENCE = 0xC2B2AE3D27D4EB4FL;
 
+  private static final long MURMUR_FIRST_FACTOR = 0x87C37B91114253D5L;
+  private static final long MURMUR_SECOND_FACTOR = 0x4CF5AD432745937FL;
+
   private KeyClaims claims = new KeyClaims();
 
   // A ring of triples: identity, revision, and a result. Entries before format 3 also store claims
@@ -55,6 +61,21 @@ final class WriteHistory {
   /** Identifies a write in this history and in the queues before it. */
   static long identify(WriteId id) {
     return combine(id.getClientId(), id.getSequence());
+  }
+
+  /**
+   * Starts to load what applying {@code writes} reads. {@code hashesByWrite} is parallel to them.
+   */
+  void prefetchWrites(List<LoggedWrite> writes, List<long[]> hashesByWrite) {
+    LongArrayList identities = new LongArrayList(2 * writes.size());
+    for (int index = 0; index < writes.size(); index++) {
+      WriteId id = writes.get(index).getRequest().getId();
+      identities.add(identify(id));
+      for (long keyHash : hashesByWrite.get(index)) {
+        identities.add(combine(~id.getClientId(), keyHash));
+      }
+    }
+    ring.prefetchAll(identities);
   }
 
   @Nullable WriteResponse findResult(WriteId id) {
@@ -204,8 +225,15 @@ final class WriteHistory {
     ring.setField(slot, RESULT_FIELD, detail);
   }
 
-  private static long combine(long first, long second) {
-    return Hashing.murmur3_128().newHasher().putLong(first).putLong(second).hash().asLong();
+  /** Equals the first half of MurmurHash3's 128 bits for these 16 bytes, and allocates nothing. */
+  static long combine(long first, long second) {
+    long low = Long.rotateLeft(first * MURMUR_FIRST_FACTOR, 31) * MURMUR_SECOND_FACTOR;
+    low = Long.rotateLeft(low, 27) * 5 + 0x52DCE729;
+    long high = Long.rotateLeft(second * MURMUR_SECOND_FACTOR, 33) * MURMUR_FIRST_FACTOR;
+    high = (Long.rotateLeft(high, 31) + low) * 5 + 0x38495AB5;
+    high ^= 2 * Long.BYTES;
+    low = (low ^ (2 * Long.BYTES)) + high;
+    return HashCommon.murmurHash3(low) + HashCommon.murmurHash3(high + low);
   }
 
   long estimateHeapBytes() {

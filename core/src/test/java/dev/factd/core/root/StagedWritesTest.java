@@ -44,7 +44,7 @@ class StagedWritesTest {
     assertThat(Stream.of("a", "b", "old").map(key -> getRow(key).version())).containsOnly(revision);
     assertThat(getRow("b").value()).isEqualTo(copyFromUtf8("3"));
     assertThat(state.table.getEvidenceCount()).isEqualTo(2);
-    assertThat(Changes.collectWrittenHashes(revision, applied.requests(), applied.responses()))
+    assertThat(Changes.collectWrittenHashes(revision, applied))
         .contains(KeyHash.of(KeyHash.EVIDENCE, "a"));
     assertThat(applyEntry(request).responses()).as("a retry").isEqualTo(applied.responses());
   }

@@ -2,6 +2,7 @@ package dev.factd.core.root;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import com.sun.management.ThreadMXBean;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
@@ -13,12 +14,27 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class WriteHistoryTest {
   private static final long LAST_KEY_HASH = HistoryRing.CAPACITY;
 
   private final WriteHistory history = new WriteHistory();
+
+  /** Snapshots store these identities. */
+  @Test
+  void identitiesEqualMurmurHash3() {
+    Random random = new Random(1);
+    for (int count = 0; count < 1000; count++) {
+      long first = random.nextLong() >> random.nextInt(64);
+      long second = random.nextLong() >> random.nextInt(64);
+
+      assertThat(WriteHistory.combine(first, second))
+          .isEqualTo(
+              Hashing.murmur3_128().newHasher().putLong(first).putLong(second).hash().asLong());
+    }
+  }
 
   @Test
   void claimedKeysExpireOnlyTheEarlierWritesOfTheirClient() throws IOException {

@@ -212,6 +212,7 @@ public final class StaleFinder {
     if (!job.search.isFinished()) {
       job.search.collectBatch(batch.reset(job.kind, job.cause));
     } else if (startedKeys.add(job.changedHashes.getLong(job.nextChange))) {
+      term.evidence().prefetchVersionGroup(job.changedHashes, job.nextChange);
       beginChange(job, job.changedHashes.getLong(job.nextChange++), batch);
     } else {
       // An earlier search of the key is still running.
