@@ -43,7 +43,6 @@ public final class NoticeDelivery {
 
   private static final int MAX_COST_PER_TICK = 64 * SEND_COST;
   private static final int MAX_COST_PER_STEP = 8 * SEND_COST;
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long CONSUMER_CHECK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long CURSOR_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -110,7 +109,6 @@ public final class NoticeDelivery {
     outbox.getSubscriptions().keySet().forEach(this::refreshFeed);
     onEntryApplied();
     registry.getSubscriptionNames().forEach(this::checkConsumers);
-    loop.schedule(TICK_NANOS, this::tick);
   }
 
   /** Call when a consumer of {@code subscription} has connected or disconnected. */
@@ -286,9 +284,7 @@ public final class NoticeDelivery {
     }
   }
 
-  private void tick() {
-    loop.schedule(TICK_NANOS, this::tick);
-    long now = loop.getNanoTime();
+  public void tick(long now) {
     if (now - loggedNanos >= CURSOR_INTERVAL_NANOS || isOutboxFull) {
       loggedNanos = now;
       expireSubscriptions(now);

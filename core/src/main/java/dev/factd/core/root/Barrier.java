@@ -4,6 +4,7 @@ import dev.factd.consensus.Quorum;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.Pacer;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.root.VoterReplies.Target;
 import dev.factd.core.root.WaiterQueue.Waiter;
@@ -28,6 +29,7 @@ import java.util.function.LongSupplier;
 public final class Barrier {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long ROUND_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1_500);
 
   /**
    * A relay gets this much longer than a voter, so that a pause does not send all nodes to the
@@ -59,6 +61,8 @@ public final class Barrier {
   private final Pacing pacing = new Pacing();
   private final WaiterQueue waiters;
   private final CoalescedTask roundStart;
+  private final Pacer roundPacer = new Pacer(ROUND_INTERVAL_NANOS);
+  private final CoalescedTask deferralTimer;
   private final LeadershipChecks leadershipChecks;
 
   // Rounds that have enough replies, and wait for the evidence table to reach their revision.
@@ -83,6 +87,7 @@ public final class Barrier {
   private long fenceCount;
 
   private boolean isRoundNeeded;
+  private boolean hasDeferredWaiter;
   private volatile boolean isHealthy;
 
   Barrier(
@@ -99,6 +104,7 @@ public final class Barrier {
     this.replies = replies;
     this.host = host;
     this.roundStart = new CoalescedTask(loop, this::startRoundIfDue);
+    this.deferralTimer = new CoalescedTask(loop, this::requestDeferredRound);
     String message = "node " + nodeId + " has not caught up with a majority of the root voters";
     this.waiters = new WaiterQueue(message);
     this.leadershipChecks = new LeadershipChecks(nodeId, message + " and of the shard");
@@ -124,13 +130,26 @@ public final class Barrier {
         });
   }
 
-  /** Like {@link #await}, and also waits until a majority of the group confirms {@code claim}. */
+  /**
+   * Like {@link #await}, and also waits until a majority of the group confirms {@code claim}. On a
+   * busy node, a waiter that is not urgent shares the round of the next lookup, or a paced one.
+   */
   public void awaitAsLeader(
-      LeaderClaim claim, Runnable onSuccess, Consumer<RequestException> onFailure) {
+      LeaderClaim claim,
+      boolean isUrgent,
+      Runnable onSuccess,
+      Consumer<RequestException> onFailure) {
     loop.execute(
         () -> {
           leadershipChecks.addWaiter(claim, createWaiter(onSuccess, onFailure));
-          requestRound();
+          long delayNanos =
+              isUrgent ? 0 : roundPacer.getDelayNanos(ROUND_INTERVAL_NANOS, loop.getNanoTime());
+          if (delayNanos == 0) {
+            requestRound();
+          } else {
+            hasDeferredWaiter = true;
+            deferralTimer.scheduleRun(delayNanos);
+          }
         });
   }
 
@@ -153,6 +172,12 @@ public final class Barrier {
     roundStart.queueRun();
   }
 
+  private void requestDeferredRound() {
+    if (hasDeferredWaiter) {
+      requestRound();
+    }
+  }
+
   /** Waiters share the next round while one is in flight, unless that takes long. */
   private void startRoundIfDue() {
     if (isRoundNeeded
@@ -165,7 +190,9 @@ public final class Barrier {
   private void startRound() {
     discardRoundsAfterFence();
     isRoundNeeded = false;
+    hasDeferredWaiter = false;
     startedNanos = loop.getNanoTime();
+    roundPacer.recordFlush(startedNanos);
     if (completedRound == startedRound) {
       outstandingSinceNanos = startedNanos;
     }

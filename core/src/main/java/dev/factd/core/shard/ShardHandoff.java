@@ -54,6 +54,11 @@ final class ShardHandoff {
     return null;
   }
 
+  boolean hasWork() {
+    return term.store().getSplitState().isHandingOff()
+        || checkedShardCount < host.getShardMap().shardCount();
+  }
+
   void tick() {
     ShardMap map = host.getShardMap();
     SplitState split = store.getSplitState();

@@ -25,7 +25,6 @@ import dev.factd.core.wire.ShardMessage;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.ShardMap;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * Their state is in memory only, and they all run on the shard loop.
  */
 public final class ShardLeader implements LeaderLog.Listener {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
   final int shard;
 
   /** The public term, which is in fencing tokens. See {@link SplitState#termOffset}. */
@@ -50,6 +47,7 @@ public final class ShardLeader implements LeaderLog.Listener {
   final ShardHandoff handoff;
   private final ShardReplica replica;
   private final TermLoop loop;
+  private final LeaderTicks ticks;
   private ShardMap shardMap;
 
   ShardLeader(ShardReplica replica, FactStore store, long raftTerm, long randomSeed) {
@@ -62,6 +60,7 @@ public final class ShardLeader implements LeaderLog.Listener {
     EvidenceTable evidence = host.getEvidence();
     RepairHost repairHost = new NodeServices();
     loop = new TermLoop(replica.loop);
+    ticks = new LeaderTicks(loop, this::tick);
     log =
         new LeaderLog(
             shard,
@@ -167,14 +166,14 @@ public final class ShardLeader implements LeaderLog.Listener {
     replica.host.getWorkerSessions().forEach(repairs::addWorker);
     delivery.start();
     repairs.startScan();
-    loop.schedule(TICK_NANOS, this::tick);
+    recordRequest();
     awaitFirstBarrier();
   }
 
   private void awaitFirstBarrier() {
     replica.runAsConfirmedLeader(
         _ -> repairs.getDefinitions().onBarrier(),
-        _ -> loop.schedule(TICK_NANOS, this::awaitFirstBarrier));
+        _ -> loop.schedule(LeaderTicks.INTERVAL_NANOS, this::awaitFirstBarrier));
   }
 
   HeapBudgets getBudgets() {
@@ -197,17 +196,34 @@ public final class ShardLeader implements LeaderLog.Listener {
     return ownMap.shardCount() > layoutMap.shardCount() ? ownMap : layoutMap;
   }
 
-  private void tick() {
+  /** Call it before each task that another loop has sent. */
+  void recordRequest() {
+    if (ticks.recordRequest()) {
+      updateShardMap();
+    }
+  }
+
+  private void updateShardMap() {
     ShardMap newestMap = findNewestShardMap();
     if (!newestMap.equals(shardMap)) {
       shardMap = newestMap;
       repairs.onShardMapChange();
     }
+  }
+
+  /** Returns whether the leader has work that further ticks advance. */
+  private boolean tick() {
+    updateShardMap();
     handoff.tick();
     long now = loop.getNanoTime();
     repairs.tick(now);
     lookups.tick(now);
-    loop.schedule(TICK_NANOS, this::tick);
+    delivery.tick(now);
+    return repairs.getStaleCount() > 0
+        || repairs.getFinder().isScanning()
+        || log.getUnappliedBytes() > 0
+        || store.getOutbox().getByteCount() > 0
+        || handoff.hasWork();
   }
 
   @Override

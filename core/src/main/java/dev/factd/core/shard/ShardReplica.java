@@ -6,6 +6,7 @@ import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.FactStore;
@@ -45,11 +46,14 @@ public final class ShardReplica implements StateMachine {
   private record ReachedTarget(long generation, LogPosition position) {}
 
   private static final long NO_TERM = 0;
+  private static final int COMPACTION_STEP_SIZE = 1024;
 
   final int shard;
   final ShardHost host;
   final EventLoop loop;
   private final long randomSeed;
+  private final CoalescedTask compactionStep;
+  private int remainingCompactionCount;
   private volatile FactStore store;
   private volatile ReplicaIndex index;
   private volatile @Nullable ConsensusGroup group;
@@ -67,6 +71,7 @@ public final class ShardReplica implements StateMachine {
     this.shard = shard;
     this.host = host;
     this.loop = loop;
+    this.compactionStep = new CoalescedTask(loop, this::runCompactionStep);
     this.randomSeed = randomSeed;
     this.members = members;
     this.store = new FactStore(host.getEvidence(), host.createNoticeLog(shard));
@@ -110,7 +115,7 @@ public final class ShardReplica implements StateMachine {
   public void followPlacement(Supplier<Placement> placementSupplier, DemotionPolicy demotions) {
     long term = leadingTerm;
     confirmAndRun(
-        loop,
+        /* isUrgent= */ false,
         () -> leadingTerm == term,
         () -> {
           Placement placement = placementSupplier.get();
@@ -227,9 +232,22 @@ public final class ShardReplica implements StateMachine {
     store.setTight(isTight);
     boolean needsCompaction = store.needsCompaction();
     if (needsCompaction) {
-      loop.execute(() -> store.compact(count));
+      loop.execute(() -> addCompactionWork(count));
     }
     return needsCompaction;
+  }
+
+  private void addCompactionWork(int count) {
+    remainingCompactionCount = count;
+    compactionStep.queueRun();
+  }
+
+  private void runCompactionStep() {
+    store.compact(Math.min(remainingCompactionCount, COMPACTION_STEP_SIZE));
+    remainingCompactionCount -= COMPACTION_STEP_SIZE;
+    if (remainingCompactionCount > 0 && store.needsCompaction()) {
+      compactionStep.queueRun();
+    }
   }
 
   /** Returns the number of stale facts at the leader's last tick, or 0 on a follower. */
@@ -255,6 +273,7 @@ public final class ShardReplica implements StateMachine {
           if (current == null) {
             onNotLeader.run();
           } else {
+            current.recordRequest();
             action.accept(current);
           }
         });
@@ -266,7 +285,7 @@ public final class ShardReplica implements StateMachine {
    */
   public void runAsConfirmedLeader(
       Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
-    confirmAndRun(loop, action, onRefusal);
+    confirmAndRun(/* isUrgent= */ false, action, onRefusal);
   }
 
   /** Serves a request as a confirmed leader. A lookup overtakes the queued work of a storm. */
@@ -275,23 +294,30 @@ public final class ShardReplica implements StateMachine {
       Consumer<ShardReply.Builder> replier,
       Consumer<RequestException> onRefusal) {
     confirmAndRun(
-        request.hasLookup() ? loop::executeUrgently : loop,
+        request.hasLookup(),
         current -> current.requests.receiveRequest(request, replier),
         onRefusal);
   }
 
   private void confirmAndRun(
-      Executor executor, Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
+      boolean isUrgent, Consumer<ShardLeader> action, Consumer<RequestException> onRefusal) {
     ShardLeader claimant = leader;
     if (claimant == null) {
       onRefusal.accept(createNotLeaderError(shard));
       return;
     }
-    confirmAndRun(executor, () -> leader == claimant, () -> action.accept(claimant), onRefusal);
+    confirmAndRun(
+        isUrgent,
+        () -> leader == claimant,
+        () -> {
+          claimant.recordRequest();
+          action.accept(claimant);
+        },
+        onRefusal);
   }
 
   private void confirmAndRun(
-      Executor executor,
+      boolean isUrgent,
       BooleanSupplier isClaimValid,
       Runnable action,
       Consumer<RequestException> onRefusal) {
@@ -312,7 +338,8 @@ public final class ShardReplica implements StateMachine {
         .awaitAsLeader(
             new Barrier.LeaderClaim(
                 LeaderDirectory.getGroupId(shard), term, getGroup().getQuorum()),
-            () -> executor.execute(confirmed),
+            isUrgent,
+            isUrgent ? () -> loop.executeUrgently(confirmed) : () -> loop.execute(confirmed),
             onRefusal);
   }
 

@@ -39,7 +39,8 @@ class BarrierFenceTest implements Barrier.Host {
   @Test
   void leadershipCheckNeedsARoundThatFollowsTheFence() {
     rootQuorum = new Quorum(List.of(List.of(0)));
-    barrier.awaitAsLeader(CLAIM, () -> result.complete(null), result::completeExceptionally);
+    barrier.awaitAsLeader(
+        CLAIM, /* isUrgent= */ true, () -> result.complete(null), result::completeExceptionally);
 
     assertOnlySecondRoundCompletes();
   }

@@ -10,12 +10,12 @@ final class LoopBalancer {
   static final long PERIOD_NANOS = 10_000_000;
 
   /** A thread that is busier in two consecutive periods gives up loops. */
-  private static final double MAX_UTILIZATION = 0.3;
+  private static final double MAX_UTILIZATION = 0.6;
 
   private static final double SATURATED_UTILIZATION = 0.85;
 
   /** A thread takes loops up to this utilization. */
-  private static final double TARGET_UTILIZATION = 0.2;
+  private static final double TARGET_UTILIZATION = 0.45;
 
   /** The time constant of the mean load, and the least time from an overload to a consolidation. */
   static final long SETTLING_NANOS = 500_000_000;

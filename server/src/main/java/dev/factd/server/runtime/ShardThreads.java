@@ -14,7 +14,7 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /** The I/O threads of the shard loops. Each starts when the load first needs it. Thread-safe. */
 final class ShardThreads implements GroupThreads {
-  static final long POLL_INTERVAL_NANOS = 500_000;
+  static final long POLL_INTERVAL_NANOS = 1_000_000;
 
   /** The balancer visits every loop, so its period grows with their number. */
   private static final long PERIOD_NANOS_PER_LOOP = 100_000;

@@ -16,7 +16,7 @@ final class LoopBalancerTest {
 
   @Test
   void stormUsesAllThreadsAndLowLoadReturnsToOne() {
-    assertThat(runPeriods(100, 0.025)).isZero();
+    assertThat(runPeriods(100, 0.05)).isZero();
 
     runPeriods(6, 1);
     assertThat(loops)
@@ -24,18 +24,18 @@ final class LoopBalancerTest {
         .containsExactlyInAnyOrder(0, 0, 1, 1, 2, 2);
     assertThat(runPeriods(200, 1)).isZero();
 
-    runPeriods(300, 0.025);
+    runPeriods(300, 0.05);
     assertThat(loops).extracting(Assignment::getThreadIndex).containsOnly(0);
   }
 
   @Test
   void oneBusyPeriodMovesNothing() {
-    assertThat(runPeriods(100, 0.025) + runPeriods(1, 1) + runPeriods(100, 0.025)).isZero();
+    assertThat(runPeriods(100, 0.05) + runPeriods(1, 1) + runPeriods(100, 0.05)).isZero();
   }
 
   @Test
   void loopThatFillsAThreadGetsOneOfItsOwn() {
-    double[] demands = {0.02, 0.02, 1, 0.02, 0.02, 0.02};
+    double[] demands = {0.04, 0.04, 1, 0.04, 0.04, 0.04};
     runPeriods(100, demands);
 
     assertThat(loops)

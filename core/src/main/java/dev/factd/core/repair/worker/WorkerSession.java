@@ -1,6 +1,7 @@
 package dev.factd.core.repair.worker;
 
 import dev.factd.core.api.EncodedResponse;
+import dev.factd.core.api.Pacer;
 import dev.factd.core.api.Session;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
@@ -20,8 +21,8 @@ public final class WorkerSession {
   private static final int DEFAULT_LEASE_MILLIS = 10_000;
   private static final int MAX_LEASE_COUNT = 1 << 16;
   private static final int UNDECLARED = -1;
-  private static final long LEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long LEASE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long REFILL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   public final WorkerHello hello;
   public final Session.Sink<WorkResponse> sink;
@@ -30,11 +31,11 @@ public final class WorkerSession {
   final long functionsHash;
 
   private final long leaseNanos;
+  private final Pacer pacer;
   private volatile int capacity = UNDECLARED;
   private volatile int slotCount = UNDECLARED;
   private volatile int heldLeaseCount;
   private volatile boolean isReplaced;
-  private volatile long grantedNanos;
   private volatile long lastMessageNanos;
 
   // Leases granted up to this time expired during a silence, and no later message renews them.
@@ -50,7 +51,7 @@ public final class WorkerSession {
             .sum();
     this.leaseNanos = toNanos(hello.getLeaseMs(), DEFAULT_LEASE_MILLIS);
     this.lastMessageNanos = now;
-    this.grantedNanos = now - IDLE_NANOS;
+    this.pacer = new Pacer(REFILL_NANOS);
     this.expiredThroughNanos = now - leaseNanos;
   }
 
@@ -112,12 +113,10 @@ public final class WorkerSession {
 
   /** On a busy stream, a short delay lets the leases of the node's shards share one message. */
   void sendLeases(byte[] encodedBatch, boolean isUrgent, long now) {
-    boolean isIdle = now - grantedNanos >= IDLE_NANOS;
-    grantedNanos = now;
     sink.sendEncodedResponse(
         EncodedResponse.of(
             WorkResponse.getDefaultInstance(), WorkResponse.LEASES_FIELD_NUMBER, encodedBatch),
-        isUrgent || isIdle ? 0 : LEASE_DELAY_NANOS);
+        isUrgent ? 0 : pacer.reserveFlush(LEASE_INTERVAL_NANOS, now));
   }
 
   /** Sends a response without inputs. */
