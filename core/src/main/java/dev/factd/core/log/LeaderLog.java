@@ -27,9 +27,6 @@ public final class LeaderLog {
     /** Whether a lookup or a repair waits for the fact, so that its write must not be delayed. */
     boolean isAwaited(long hash);
 
-    /** Whether more repairs could start than the workers can take. */
-    boolean hasBacklog();
-
     /** The last pending write of the fact has applied. */
     void onFactApplied(long hash);
 
@@ -47,10 +44,8 @@ public final class LeaderLog {
   // An entry costs three fsyncs, far more than a commit. So once the pacer's credit is spent,
   // entries keep these distances, by whether anybody waits for them. See journal/pacing.md.
   private static final long AWAITED_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-  private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long BACKLOG_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  private static final long REFILL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long REFILL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private record Callback(Runnable onApplied, Runnable onLeaderStop) {}
 
@@ -236,11 +231,10 @@ public final class LeaderLog {
         || batchesInFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
       return;
     }
-    long intervalNanos =
-        listener.hasBacklog() ? BACKLOG_ENTRY_INTERVAL_NANOS : ENTRY_INTERVAL_NANOS;
     long delayNanos =
         pacer.getDelayNanos(
-            openBatch.isAwaited ? AWAITED_ENTRY_INTERVAL_NANOS : intervalNanos, loop.getNanoTime());
+            openBatch.isAwaited ? AWAITED_ENTRY_INTERVAL_NANOS : ENTRY_INTERVAL_NANOS,
+            loop.getNanoTime());
     if (delayNanos <= 0) {
       flush.queueRun();
     } else {

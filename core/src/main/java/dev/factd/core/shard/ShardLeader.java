@@ -232,11 +232,6 @@ public final class ShardLeader implements LeaderLog.Listener {
   }
 
   @Override
-  public boolean hasBacklog() {
-    return repairs.hasBacklog();
-  }
-
-  @Override
   public void onFactApplied(long hash) {
     repairs.onFactApplied(hash);
     lookups.onFactChange(hash);
