@@ -139,8 +139,7 @@ final class Sweeper {
 
   private void markFacts(LongArrayList hashes, TombstoneFinder tombstones, Runnable onDone) {
     // A mark logs the record, apart from a long value.
-    long remainingBytes = host.getMemoryAdmission().getMaxLogBytes();
-    for (int count = 0; count < STEP_SIZE && remainingBytes > 0 && !hashes.isEmpty(); count++) {
+    for (int count = 0; count < STEP_SIZE && !term.log().isFull() && !hashes.isEmpty(); count++) {
       long hash = hashes.popLong();
       FactRecord record = term.log().getLatest(hash);
       if (record == null) {
@@ -148,7 +147,6 @@ final class Sweeper {
       }
       staleFacts.checkFact(record, StaleFinder.UNKNOWN_KEY);
       if (markRecord(record, tombstones)) {
-        remainingBytes -= record.getBytes().length;
         Task task = tasks.get(hash);
         if (task != null) {
           task.record = null;
