@@ -1,0 +1,45 @@
+# One pacing rule
+
+## Problem
+
+Each stage had a timer of its own: log entries 4, 10 or 20 ms, leases 1 ms, notices 5 ms. They delayed an idle chain, and a busy node still woke its threads 63,000 times a second. On the test machines a
+wake-up with cold caches costs 50 to 100 µs, and a send 15 to 70 µs, so the number of iterations decides the CPU time, and not the work in them.
+
+## The rule
+
+`Pacer` is a token bucket of 64 flushes. While it has credit, a flush has no delay. Otherwise it follows the previous one by an interval.
+
+| User | One token for each | Interval without credit |
+| --- | --- | --- |
+| A shard's log entries | 40 ms | 4 ms if a lookup or a repair waits, otherwise 20 ms |
+| A worker's leases, unless a lookup waits | 10 ms | 2 ms |
+| A subscriber's notices | 20 ms | 5 ms |
+| Barrier rounds that only commits need | 1.5 ms | 1.5 ms. Any lookup's round serves them earlier. |
+| Polls of a `shard` or `worker-io` thread | 1 ms | 1 ms. A forwarded lookup ends the sleep. |
+| Polls of a `client-io` thread | 0.2 ms | 0.2 ms |
+
+A paced thread sleeps outside its selector, so a sender wakes nobody, and one iteration sends one packet to each peer. The node thread is not paced: a client that waits for each answer would lose half of its rate.
+
+## Measurements
+
+`experiments/event-loops/measure.py` on `fulwood-small.json --duration 34`, with the new Raft core, on 32 cores. **Each row is one run.** The first three share a machine and a build, and so do the
+others, whose engine is newer. The steady window is from 15 to 19.5 s. Host waits were 3 to 35 s.
+
+| Design | Server CPU, s | Steady cores | Lookup p99 of the storms, ms | Stale-hit p99 of the third, ms | Last notice p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| Timers, and 8 client threads (with a profiler) | 282 | 8.5 | 31, 37, 5.3 | 143 | 69 |
+| No timers: flush at once, and batch only while two entries are in flight | 336 | 7.8 | 44, 16, 15 | 233 | 56 |
+| Timers, and all connections on the node thread | 234 | 5.0 | 88, 12, 6.6 | 110 | 68 |
+| [Moving connections](connection-loops.md), the pacer, polls 0.5 ms apart, and shards that spread at 30% | 244 | 5.1 | 18, 7.6, 5.0 | 139 | 68 |
+| And a spread at 60%, paced barrier rounds, and witnesses | 219 | 3.9 | 16, 5.8, 5.4 | 141 | 67 |
+| **And polls 1 ms apart, and entries 20 ms apart instead of 10** | 190 | 3.5 | 17, 6.3, 5.7 | 128 | 75 |
+
+In the fifth row the steady shard threads fell from 2.19 to 1.34 cores and from 17,600 to 7,700 wake-ups a second, which is the later spread. The node threads fell from 1.16 to 1.04 cores and from 18,100 to 16,400 writes a
+second, which is the paced rounds. In the sixth, the shard threads fell to 1.13 cores and the log threads from 0.57 to 0.41. The host waits fell from row to row too, so these are upper bounds.
+
+## What failed
+
+- **Pure self-clocking**, the rule that the design asked for. A sync takes less time than the gap between two results, so almost nothing is in flight, and every result gets an entry. The syncs rose 2.7 times.
+- **Witnesses.** A forwarder attached its own barrier reply to a lookup, so that the leader, with whom it forms a majority, needed no round. The node threads sent no fewer messages in a storm, and the p99 did not clearly move.
+  Forwards to a local leader and VALID lookups keep the rounds running anyway. `experiments/event-loops/witness.patch` has it. No model checker has seen it.
+- A series of six runs was lost to host waits of 780 to 1,700 s.
