@@ -19,6 +19,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Demotion, empty storage and recovery epochs](identity.md)
 - [Incarnations](incarnations.md)
 - [Event loops](event-loops.md)
+- [Connections that change their thread](connection-loops.md)
+- [One pacing rule](pacing.md)
 - [Failover](failover.md)
 - [Membership and placement](placement.md)
 - [Explicit founding](founding.md)

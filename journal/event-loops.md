@@ -13,7 +13,7 @@ The floor for a message is one wake-up, that of the thread which reads and handl
 | Part | Job |
 | --- | --- |
 | `ShardLoop` | One shard's tasks, run in slices of 200 µs on an I/O thread. A slice ends with the tasks of `executeAtIterationEnd`. A shard can change its thread between two slices. |
-| `LoopBalancer` | All shards start on thread 0. A thread that is over 30% busy for two periods of 10 ms gives shards to others. After 500 ms without that, they return to the first thread that stays under 20%. |
+| `LoopBalancer` | All shards start on thread 0. A thread that is over 60% busy for two periods of 10 ms gives shards to others. After 500 ms without that, they return to the first thread that stays under 45%. |
 | `ShardThreads` | Starts a thread when it first gets a shard, up to the core count. So a local cluster needs no division of the cores. |
 | `ConnectionLoop`, `ConnectionPool` | Client connections that change their thread; see [connection-loops.md](connection-loops.md). |
 | `GroupLinks` | One connection between the threads `i` of two nodes, opened on first use. Nodes tell each other which thread runs each group, and `sendToGroup` uses the receiver's. The lanes take over during a relay, and for 60 s after a failure. |
@@ -51,11 +51,15 @@ Variants, on the same kind of machine, with half of that graph, storms at 3, 9 a
 | 2 client threads instead of 8 | 162, 171, 161 | 38, 41, 37 | 28, 33, 32 | 275, 307, 281 |
 | The node loop is shard thread 0 | 151, 161, 155 | 21, 31, 55 | 31, 39, 36 | 352, 273, 348 |
 
-The second is the default, to undo the loss in the stale hits. Its ranges overlap those of the first, its two parts were not timed separately, and the first table was not repeated with it.
+The second became the default for a while, to undo the loss in the stale hits. It did not, and [pacing.md](pacing.md) has the return to 60%. Its ranges overlap those of the first, its two parts were not timed separately, and the first table was not repeated with it.
 The last saves 8% of the CPU time, but raises the lookup p50 from 1.2-1.4 to 1.4-1.6 ms, and lets a long step of a shard delay barriers. Try it again once all steps are short.
 
 One idle node that leads 340 shards, on 4 cores of a shared machine, one run each: its shard threads fell from 0.30 to 0.14 cores, and from 1,145 to 135 context switches
 a second. Nearly all of the rest is the two ticks that each leader runs every 10 ms.
+
+`LeaderTicks` now lets a leader without work tick every 500 ms, and long timers share their wake-ups. With 1,024 replicas on each of three nodes, on 4 cores of a shared machine, one run each, an idle node fell from
+0.53-0.59 to 0.29-0.35 cores, with 32 threads. Its shard thread fell from 0.33 to 0.06. **The target of 0.1 is missed:** the node thread takes 0.16, because every 100 ms it visits each replica for the heartbeat, the memory
+report and the moves, and `peer-io` takes 0.06 for one Raft heartbeat a second for each group and follower.
 
 ## Wrong guesses
 
@@ -65,9 +69,10 @@ a second. Nearly all of the rest is the two ticks that each leader runs every 10
 
 ## Remaining work
 
-1. Replace the timers of the stages (`LeaderLog`, `WorkerSession`, `NoticeDelivery`) with `executeAtIterationEnd`, once the new Raft core runs on the loops. With SOFAJRaft, that costs 1.6 cores.
-2. Move worker and lookup streams to the shard threads, and let each thread run its own barriers. A commit still passes `client-io` and `node`.
-3. Stop the ticks of an idle leader.
-4. Selectors round timers up to 1 ms, so a short timer costs a second wake-up. Native epoll would avoid that, and was not measured.
+1. The node threads use about 1 core of the steady 3.5, half of it in sends and wake-ups. Each of 200 evidence writes a second takes about a dozen messages, and a barrier round still builds maps and sorted lists.
+2. The slow stale hits are in a storm's first second. A watchdog found the shard threads in steps of over 2 ms for 660 ms in the first second of the first storm, and for 130 ms in the whole second storm, mostly in the
+   first step of `CandidateChecker`. That ratio is the case for a warm-up storm before a node is ready, which was not built. Neither were STALE answers by a follower.
+3. A revision is still one task for each local leader, though the leaders of a thread share its wake-up. Skipping leaders needs one reverse index for the node.
+4. A level of an idle chain takes about 14 wake-ups with cold caches. Only a lease before its input has committed can shorten that. Selectors round timers up to 1 ms, which now matters only under load. Native epoll was not measured.
 5. The loss of large packets is detected only on the bulk lane, so a group link must time out first. Test that with Raft entries on the links.
 6. Nodes stop at a feature level that they lack, and connect across a range of wire versions. `factd upgrade finalize` raises the level.
