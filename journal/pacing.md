@@ -37,6 +37,20 @@ others, whose engine is newer. The steady window is from 15 to 19.5 s. Host wait
 In the fifth row the steady shard threads fell from 2.19 to 1.34 cores and from 17,600 to 7,700 wake-ups a second, which is the later spread. The node threads fell from 1.16 to 1.04 cores and from 18,100 to 16,400 writes a
 second, which is the paced rounds. In the sixth, the shard threads fell to 1.13 cores and the log threads from 0.57 to 0.41. The host waits fell from row to row too, so these are upper bounds.
 
+The final design, without witnesses, on a third machine with host waits below 5 s. Each row is one run.
+
+| Workload | Result |
+| --- | --- |
+| `fulwood-small.json --duration 34` | 195 CPU s; p99 of the storms 10, 5.2 and 5.5 ms; stale-hit p99 338, 164 and 197 ms |
+| The same, with pools that grow at 90% and shrink at 75% | 189 CPU s; 13, 4.8 and 5.4 ms; 284, 135 and 127 ms. Not adopted: the steady window was the same. |
+| `--peak --peak-phase 5s` | 7.5 million lookups/s, 341,000 commits/s, and 47,000 writes/s against an earlier 64,000. The cause of that loss was not isolated. |
+| `idle-chain.json` | 86 ms for 20 levels, or 4.3 ms each |
+| `deep-chain.json --duration 15` | 93 CPU s, and a last notice after 104 ms at the median. Without paced polls and rounds, and with entries 10 ms apart: 103 s and 77 ms. Storms took the same time. |
+| `fulwood-fleet.json --duration 26` | All 32 cores saturate: storms at 2.0 and 1.7 times the floor, and a lookup p99 of 1.5 s. The servers use 340 s, 197 of them on the threads of connections. |
+
+At 60,000 lookups a second the clients never returned to the node thread, even with the higher thresholds, although both threads together use half a core. The pools measure elapsed time, which probably includes the time in which a
+peer on the same machine preempts the sender. In the fleet, the `client-io` threads woke 49,000 times a second, so a longer poll interval for a large pool is the next thing to try.
+
 ## What failed
 
 - **Pure self-clocking**, the rule that the design asked for. A sync takes less time than the gap between two results, so almost nothing is in flight, and every result gets an entry. The syncs rose 2.7 times.

@@ -37,7 +37,7 @@ class BarrierPacingTest implements Barrier.Host {
   @Test
   void deferredCheckSharesTheNextUrgentRound() {
     long previousRound = lastRound;
-    startCheck(true);
+    assertThat(startCheck(true)).isCompleted();
 
     assertThat(deferredCheck).isCompleted();
     loop.runFor(10_000_000);
