@@ -91,7 +91,9 @@ final class Scheduler {
       boolean hasWorker = task.function.getWorkerCount() > 0;
       Offer offer = hasWorker ? findOffer(task, now) : null;
       if (hasWorker && offer == null) {
-        queue.skipGroup();
+        if (!starter.updateFunction(task)) {
+          queue.skipGroup();
+        }
       } else if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS) {
         requestConfirmation();
         break;

@@ -94,6 +94,19 @@ final class TaskStarter {
     return cutoffCount;
   }
 
+  /**
+   * Gives the task the version that its bucket now has, and returns whether that is another. No
+   * search does so for a fact that has never run.
+   */
+  boolean updateFunction(Task task) {
+    FunctionState required = workers.getFunctions().selectFunction(task.function, task.hash);
+    if (required.equals(task.function)) {
+      return false;
+    }
+    tasks.setFunction(task, required);
+    return true;
+  }
+
   /** {@code offer} is null if the task's function has no worker. */
   void startTask(Task task, @Nullable Offer offer, long now) {
     EvidenceTable evidence = term.evidence();
@@ -111,9 +124,7 @@ final class TaskStarter {
     long functionEntry = FunctionBuckets.getFactEntry(function.getHash(), task.hash);
     // Read before the version, so that a change in between makes the result stale.
     long functionRevision = evidence.getVersion(functionEntry);
-    FunctionState required = workers.getFunctions().selectFunction(function, task.hash);
-    if (task.isQueued() && !required.equals(function)) {
-      tasks.setFunction(task, required);
+    if (task.isQueued() && updateFunction(task)) {
       return;
     }
     FactRecord record = task.isQueued() ? findStaleRecord(task) : null;

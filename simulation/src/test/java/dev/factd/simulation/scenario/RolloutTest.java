@@ -21,6 +21,7 @@ import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.FunctionInfo;
+import dev.factd.protocol.FunctionVersion;
 import dev.factd.protocol.GetRolloutRequest;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.Rollout;
@@ -315,6 +316,27 @@ class RolloutTest {
       assertThat(context.callWithRetries(NodeApi::listWorkers).getWorkersList())
           .extracting(WorkerInfo::getName)
           .containsExactly("next", "next", "worker");
+    }
+  }
+
+  @Test
+  void newFactsDoNotWaitForABusyWorkerOfTheirOldVersion() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence("rate", 1);
+      context.electLeader(TestCluster.SHARD_GROUP, 0);
+      new ManualWorker(context, 0).stopGrants();
+      startWorker(context, 2);
+      context.runFor(500);
+      defineFacts(context, "quote", _ -> TestCluster.createProgram(Integer.MAX_VALUE, 1, RATE));
+      context.runFor(500);
+
+      context.writeChange(
+          Change.newBuilder()
+              .setSetFunctionVersion(
+                  FunctionVersion.newBuilder().setFunction(FUNCTION).setVersion(2))
+              .build());
+
+      waitUntilAllValid(context);
     }
   }
 
