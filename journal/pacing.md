@@ -43,7 +43,7 @@ The final design, without witnesses, on a third machine with host waits below 5 
 | --- | --- |
 | `fulwood-small.json --duration 34` | 195 CPU s; p99 of the storms 10, 5.2 and 5.5 ms; stale-hit p99 338, 164 and 197 ms |
 | The same, with pools that grow at 90% and shrink at 75% | 189 CPU s; 13, 4.8 and 5.4 ms; 284, 135 and 127 ms. Not adopted: the steady window was the same. |
-| `--peak --peak-phase 5s` | 7.5 million lookups/s, 341,000 commits/s, and 47,000 writes/s against an earlier 64,000. The cause of that loss was not isolated. |
+| `--peak --peak-phase 5s` | 7.5 million lookups/s, 341,000 commits/s, and 47,000 writes/s against an earlier 64,000. The cause of that loss was not isolated. The root leader parsed forwarded writes on its node thread in that run, and now does so only for small messages, which was not timed. |
 | `idle-chain.json` | 86 ms for 20 levels, or 4.3 ms each |
 | `deep-chain.json --duration 15` | 93 CPU s, and a last notice after 104 ms at the median. Without paced polls and rounds, and with entries 10 ms apart: 103 s and 77 ms. Storms took the same time. |
 | `fulwood-fleet.json --duration 26` | All 32 cores saturate: storms at 2.0 and 1.7 times the floor, and a lookup p99 of 1.5 s. The servers use 340 s, 197 of them on the threads of connections. |

@@ -44,6 +44,9 @@ public final class ServerEnvironment implements Environment {
    */
   private static final int MAX_BARRIER_LANE_LOOKUP_BYTES = 4 << 10;
 
+  /** The root leader's node thread limits the rate of writes, so other threads parse batches. */
+  private static final int MAX_ROOT_LINK_MESSAGE_BYTES = 512;
+
   private static final int CHANNEL = PeerTransport.FIRST_CHANNEL;
 
   private final EventLoops loops;
@@ -122,7 +125,8 @@ public final class ServerEnvironment implements Environment {
     if (message.hasShardMessage() && lane == Lane.CONTROL) {
       int groupId = LeaderDirectory.getGroupId(message.getShardMessage().getTargetShard());
       transport.sendToGroup(nodeId, groupId, lane, CHANNEL, message.toByteArray());
-    } else if ((message.hasWrites() || message.hasRepairReport()) && lane == Lane.CONTROL) {
+    } else if ((message.hasWrites() || message.hasRepairReport())
+        && message.getSerializedSize() <= MAX_ROOT_LINK_MESSAGE_BYTES) {
       transport.sendToGroup(
           nodeId, LeaderDirectory.ROOT_GROUP, lane, CHANNEL, message.toByteArray());
     } else {
