@@ -25,9 +25,9 @@ public final class SimulatedCluster {
   private final History history;
   private final DuplicateProcesses duplicates = new DuplicateProcesses(this);
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<Integer> initialNodeIds;
   private final List<Integer> memberIds = new ArrayList<>();
 
-  private List<Integer> initialNodeIds;
   private int shardCount;
   private boolean isAutoInit = true;
 
@@ -153,10 +153,6 @@ public final class SimulatedCluster {
   /** Gives crashed nodes the disks of a restore. */
   public void installRestoredDisks(Map<Integer, Disk> disks) {
     disks.forEach(consensus::replaceDisk);
-    if (disks.size() == 1) {
-      // The only node of a cluster that has never had another needs --nodes.
-      initialNodeIds = List.copyOf(disks.keySet());
-    }
   }
 
   /** Starts a node with an empty disk, and returns its id, which is the next unused one. */

@@ -156,6 +156,14 @@ public final class Network {
       }
       if (receiver.isAdmitted(senderId, announcement.sender())) {
         delivery.run();
+      } else {
+        // The transport's handshake tells a refused process why, even if the peer sends it nothing.
+        Announcement reply = receiver.getAnnouncement();
+        sendOnLink(
+            receiverId,
+            senderId,
+            PROBE_CHANNEL,
+            () -> getIncarnations(senderId).mergeAnnouncement(receiverId, reply));
       }
     };
   }
