@@ -43,6 +43,7 @@ would have counted each sync twice.
 | A shard that waited for a removed node | [A move ended while its source still voted.](bugs/move-ends-with-its-source.md) |
 | Two leaders in one term | A flaw of the new [takeover](takeover.md#model-check), not of the core. |
 | Waits that ended with a dependent uncovered | The oracle counted a retried write at the wrong revision. |
+| A restarted only voter that waited for ever | The simulated network lacked the reply of the handshake, which tells a process to raise its generation. |
 | Three voters where one was expected | The simulated restore dropped the mark of an explicit replica count. |
 | A recovered value from before the last converged write | My hung-disk fault outlasted the end of the faults, which the oracle of recoveries relies on. |
 
@@ -55,4 +56,28 @@ to force its compaction.
 
 ## State of the gate
 
-Item 2 holds; [raft-core.md](raft-core.md) lists its mutations. The seeds of item 1 are running.
+The core became the only Raft after 102,000 seeds. They ran on six builds while the engine was being replaced, not on one commit, and 66 failed.
+None failed in `consensus.raft` or `consensus.replica`.
+
+| Build | Seeds | Failed |
+| --- | --- | --- |
+| Just before f5068177 | 1 to 6,000 | 1 engine stall, 2 faults of the simulation |
+| 6713f2fe | 16,000 from 240,000; 24,000 from 300,000; 10,000 from 400,000 | 26 engine stalls, mostly with a small heap; 1 fault of the simulation |
+| Just before 7f895840, which adds takeovers | 2,000 with overlapping failures | 21 crashes of the engine's new index |
+| e7f9b3bc | 18,000 from 500,000; 10,000 from 600,000 | 5 moves that ended early, 6 rollouts that outlasted their timeout, 1 stalled rollout, 1 fault of the simulation |
+| Just before 1b2cb88f | 16,000 from 700,000 | 1 takeover with two leaders in a term, 1 slow rollout |
+
+Each cause has a fix. The seeds of the takeover, the moves and one fault of the simulation passed on their own builds with only that fix. The others were not replayed; their symptoms
+have not recurred. 5,000 seeds on b86341c9 all passed.
+
+| Item | State |
+| --- | --- |
+| 2. Regression tests with mutations | [raft-core.md](raft-core.md#tests) lists them. CI runs `consensus/mutations/run`. Item 9 of the list, a removed voter that campaigns, has another rule here. |
+| 3. Existing tests | They pass on the core. |
+| 4. Review | Two models that had not written the core read it. The second wrote `ReplicaScheduleTest`, which found two stalls after recoveries. |
+
+## Remaining
+
+- Run 100,000 seeds on one commit. A core does 2 to 3 a second, and the profile is flat.
+- The seeds never call `factd node trust-disks`, and raise no feature level.
+- A downloading or loading replica's disk errors, and a sync that fails, are tested only on real files.

@@ -69,16 +69,14 @@ public interface ConsensusGroup {
   void reportEmptyNode(int nodeId);
 
   /** Returns null unless this replica is one of two voters, and cannot reach the other. */
-  default Takeover.@Nullable Offer findTakeoverOffer() {
-    return null;
-  }
+  Takeover.@Nullable Offer findTakeoverOffer();
 
   /**
    * Passes the current record, after a barrier that started once it was read. The survivor of a
    * pending grant takes over if it still can. The caller repeats the call while the grant is
    * pending or the replica is recovering.
    */
-  default void followTakeover(Takeover takeover) {}
+  void followTakeover(Takeover takeover);
 
   /**
    * Makes a replica that has waited for other voters for a while trust its disk, as at a start with
@@ -87,7 +85,7 @@ public interface ConsensusGroup {
    *
    * @param isEpochRequired whether a replica that does not wait starts that epoch too
    */
-  default void trustDisk(long term, boolean isEpochRequired) {}
+  void trustDisk(long term, boolean isEpochRequired);
 
   /** Stops the replica and keeps its data. The state machine gets no further calls. */
   void close();
