@@ -160,8 +160,8 @@ public final class Network {
         // The transport's handshake tells a refused process why, even if the peer sends it nothing.
         Announcement reply = receiver.getAnnouncement();
         sendOnLink(
-            receiverId,
-            senderId,
+            /* senderId= */ receiverId,
+            /* receiverId= */ senderId,
             PROBE_CHANNEL,
             () -> getIncarnations(senderId).mergeAnnouncement(receiverId, reply));
       }
