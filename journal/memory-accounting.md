@@ -35,6 +35,12 @@ The mean leaves out the largest commit. With the plain mean, one value of 1 MB a
   running, so it had included most rows by accident. It now measures a whole storm first, and a second test reaches the level by admitted steps.
 - A withdrawal that never changes its cell would need 8 spare bytes in every commit, or would have to overwrite the commit's time. Neither was built.
 
+## Records above 8 KiB stay on the heap
+
+They are counted exactly, toward the heap's limit. Chains of off-heap cells were rejected on paper: readers share these immutable arrays today, and would each
+need a copy. A check of a wide closure would then cost its size after every write, and a batch of 16 records of 1 MiB would take 16 MiB. Moving them needs
+a value that is stored apart from its record, and segments that are searched in place.
+
 ## Still sampled
 
 The growth after a recovery, and the share of a split's child. Both are forecasts for rare steps, and no admitted step relies on them.

@@ -1,0 +1,68 @@
+# Flat batches
+
+## Problem
+
+At peak, a commit took 61 to 68 µs of server time and allocated 11 KB. Half of that time was on the shard threads. The profile had no hot
+method: the top frames were first touches of cold objects (`ByteString.isEmpty`, `Computation.addTo`, `InputRef.equals`), searches of the evidence
+table, and Protocol Buffers builders. A lease kept about ten objects and a whole record for each input, and they had left the cache when its result came.
+
+## The stages
+
+A commit passes through these classes in order. None of them makes an object for each input, notice or result.
+
+| Stage | Classes | Data |
+| --- | --- | --- |
+| Resolve inputs | `TaskStarter`, `InputResolver`, `InputBuffer` | `InputCursor` reads the stored keys, and `RecordBuffer` each input. Versions and closures go into one array, `InputList`, and values into the lease's bytes. |
+| Lease | `LeaseTable`, `LeaseIndex`, `LeaseBatches` | One encoded `LeaseBatch` for each worker. A counter's low bits are the lease's index in an array. |
+| Validate | `WorkRequests`, `ResultList`, `ResultValidator`, `CommitRule` | Results stay in the bytes of their message. Leases and records are prefetched for 32 results. |
+| Append | `CommitWriter`, `RecordEncoder`, `LogReservation`, `PendingWrites` | The record is encoded once. A pending write is an offset in its log entry. |
+| Apply | `ShardEntry`, `FactStore` | The same bytes are copied into the table. |
+| Announce | `NoticeBatcher`, `NoticeChunk`, `NoticeFeed` | The leader encodes a notice once, and subscribers get ranges of those bytes. |
+
+## Roofline
+
+For a quote with three inputs, on three replicas. The roofline is an estimate: 25 ns for a cache line whose miss overlaps with others, and 1.5 ns
+for each byte that is encoded or decoded. The measured columns are shares of a CPU profile of `fulwood-small.json --peak` on 32 vCPUs, times that
+run's server time for each commit. Both runs had about 61 µs, the second because its host took a third of the CPU time, so the fall is understated.
+
+| Stage, µs | Roofline | With objects | Flat |
+| --- | --- | --- | --- |
+| Find and order | 0.7 | 3.6 | 4.1 |
+| Resolve inputs | 1.1 | 6.8 | 7.0 |
+| Waits for inputs of other shards | 0.2 | 3.2 | 3.2 |
+| Lease, with its serialization | 0.3 | 4.7 | 1.6 |
+| Validate and append | 0.9 | 7.8 | 5.6 |
+| Apply and announce, three times | 0.8 | 2.6 | 2.9 |
+| Snapshots and log writes, three times | 1.2 | 5.4 | 11.4 |
+| Sockets, wake-ups and barriers | 0.8 | 17 | 15 |
+| Compiler and collector | 0 | 6.2 | 8.0 |
+
+FIGURES
+
+## Decisions
+
+- **Bytes through the existing sinks.** A gRPC marshaller for raw bytes would have changed the type of every interceptor and of the simulation.
+  `EncodedResponse` instead travels as an unknown field of an empty message. A sink that does not know it gets a decoded message, so forgetting
+  to forward it costs only time. Unknown fields are serialized last, so `ResponseStream` never merges a plain element behind an encoded one.
+- **The result rereads its record.** Keeping the record with the lease saves two cache misses that overlap, and costs two that do not, and a copy by the collector.
+- **A filter in front of the evidence table.** `ChangeFilter` has the newest version of each of 16,384 buckets. An input that was repaired moments ago
+  passes it. At 200 writes a second, a commit that is minutes old does not, and pays one more read. `--peak` has no concurrent writes, so it shows the filter at its best.
+- **One cache of remote inputs for each node.** Two leaders that miss at the same moment still both send a request.
+- **No migration.** A flag marks the commits that have a time, a function version and buckets, and older ones are read as they are. The new fields
+  add 15 bytes to a quote. Packing a bucket into its revision saved 4 of them, but overflowed above 2^53, which `--min-base-version` allows.
+
+## Wrong guesses
+
+- **That fewer objects would halve the shard threads' time.** Coding varints and hashing keys remain, and an input's key is decoded and hashed up to
+  three times: to prefetch it, to read it, and in the closure of another input.
+- **That the compiler removes short-lived readers.** With the nodes' inlining limits, `ByteReader` was still 4% of the allocated bytes. One run with the default
+  limits was on a busy host, and showed nothing.
+- **That readers contend for a table's lock word.** The time in `RecordHeap.load` was the same on 4 and on 32 cores, so a version in each slot was not built.
+
+## Next
+
+1. A shard's leader is one thread, so 9 shards bound the peak before the cores do. One run with 18 shards gave 399,000 commits a second against 326,000, on a quieter host.
+2. A wait for an input still makes about 15 objects on two leaders. With 6 nodes, half of all inputs take that path, which probably bounds the load of 40 million facts.
+3. A snapshot rewrites about one record for each commit. A longer interval trades that for disk space and restart time.
+4. A log entry is copied four times between the leader's buffer and a follower's table, which is 15% of the allocated bytes.
+5. Each replica inserts about 12 postings at a first commit, a fifth of the shard threads' time during a load.
