@@ -61,6 +61,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Staleness detection](staleness-detection.md)
 - [Scheduling](scheduling.md)
 - [Leases](leases.md)
+- [Flat batches](flat-batches.md)
 - [Dynamic, wide and deep graphs](dynamic-graphs.md)
 - [Early cutoff](early-cutoff.md)
 - [Withdrawals](withdrawals.md)
