@@ -59,6 +59,7 @@ public final class InputCursor {
   /** Moves to the next input, and returns false if there is none. */
   public boolean advance() {
     if (remainingCount <= 0) {
+      release();
       return false;
     }
     if (refs != null) {
@@ -73,6 +74,12 @@ public final class InputCursor {
     keyRevision = isFact() ? reader.readVarint() : 0;
     hash = 0;
     return true;
+  }
+
+  /** Lets go of the record or list, which may be large. */
+  void release() {
+    reader.wrap(NO_BYTES, 0);
+    refs = null;
   }
 
   private void setRef(InputRef input) {

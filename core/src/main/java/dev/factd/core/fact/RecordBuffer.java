@@ -13,7 +13,7 @@ public final class RecordBuffer extends RecordView {
   private static final byte[] EMPTY_CLOSURE = {0, 0};
 
   private final Closure listedClosure = new Closure(EMPTY_CLOSURE, 0);
-  private InputCursor cursor = new InputCursor();
+  private final InputCursor cursor = new InputCursor();
   private byte[] buffer;
   // Whether the bytes are an array of the table, which never changes.
   private boolean isShared;
@@ -56,13 +56,12 @@ public final class RecordBuffer extends RecordView {
     return this;
   }
 
-  /** Lets go of a record that did not fit into the buffer. Nothing may be read until the next. */
-  void release() {
-    if (isShared) {
+  /** Lets go of a large record, so that it stays on no heap. Nothing may be read until the next. */
+  public void release() {
+    if (bytes.length > buffer.length) {
       bytes = buffer;
-      isShared = false;
       listedClosure.wrap(EMPTY_CLOSURE, 0);
-      cursor = new InputCursor();
+      cursor.release();
     }
   }
 

@@ -43,7 +43,7 @@ public final class RecordEncoder {
     writeDefinition(0, definition, revision);
     writeCommit(hash, CommitHeader.NONE, ByteString.EMPTY, closureBuilder, hints);
     hints.clear();
-    return viewRecord(hash).toRecord();
+    return takeRecord(hash);
   }
 
   /** Replaces the definition. The last commit or withdrawal is kept, and is stale. */
@@ -54,7 +54,7 @@ public final class RecordEncoder {
     byte[] bytes = record.getBytes();
     writeDefinition(bytes[0] | FactRecord.STALE_MARK_FLAG, definition, revision);
     writer.writeRaw(bytes, record.commitOffset, bytes.length - record.commitOffset);
-    FactRecord redefined = viewRecord(record.getHash()).toRecord();
+    FactRecord redefined = takeRecord(record.getHash());
     // The new definition has had no run.
     return record.isWithdrawn() || record.getAnnotations().hasOutcome()
         ? redefined.withoutFailedRun()
@@ -63,7 +63,7 @@ public final class RecordEncoder {
 
   /**
    * Replaces the commit of {@code stored}, and empties {@code closure}. The result is valid until
-   * the next call.
+   * the next call of any method.
    */
   public RecordView encodeCommit(
       RecordView stored,
@@ -95,7 +95,7 @@ public final class RecordEncoder {
             0,
             0);
     writeCommit(record.getHash(), header, record.getValue(), closureBuilder, hints);
-    return viewRecord(record.getHash()).toRecord();
+    return takeRecord(record.getHash());
   }
 
   private void writeDefinition(int flags, Definition definition, long revision) {
@@ -174,6 +174,16 @@ public final class RecordEncoder {
       isImplied[index] = true;
       impliedFields.writeVarint(Closure.decodeVersion(closure.getEncodedVersion(index)) + 1);
     }
+  }
+
+  /** Ends the use of the result of {@link #encodeCommit}, and frees the space of a large one. */
+  public void release() {
+    writer.clear();
+    output.release();
+  }
+
+  private FactRecord takeRecord(long hash) {
+    return new FactRecord(hash, writer.takeBytes(), names.getDictionary());
   }
 
   private RecordView viewRecord(long hash) {

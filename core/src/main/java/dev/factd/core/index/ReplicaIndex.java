@@ -299,6 +299,7 @@ public final class ReplicaIndex implements FactStore.Listener {
     if (indexedSegmentCursor == LongTable.TAG_LIMIT && checkedCursor < LongTable.TAG_LIMIT) {
       checkFacts();
     }
+    buffer.release();
     hasWork |= checkedCursor < LongTable.TAG_LIMIT;
     for (int count = 0; count < COMPACTED_BLOCKS_PER_STEP && closures.compact(); count++) {
       hasWork = true;

@@ -129,6 +129,7 @@ final class PendingWrites {
     } else {
       addRecord(record, openEntry.putFact(record.getHash(), record), flags);
     }
+    previous.release();
   }
 
   private static boolean keepsValue(RecordView latest, RecordView next) {

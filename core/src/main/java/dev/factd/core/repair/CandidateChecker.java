@@ -119,5 +119,6 @@ final class CandidateChecker {
         staleFacts.checkDependent(record, batch.getCauseHash());
       }
     }
+    buffer.release();
   }
 }

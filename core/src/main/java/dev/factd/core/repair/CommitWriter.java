@@ -90,6 +90,7 @@ final class CommitWriter {
       MemoryAdmission.Refusal refusal =
           admission.tryReserve(addedSize, MemoryLevel.ofGrowth(addedSize.getTotalBytes()));
       if (refusal != null) {
+        term.encoder().release();
         return refusal.isTemporary() ? Status.AWAITS_MEMORY_REPORT : Status.LACKS_MEMORY;
       }
     }
@@ -97,6 +98,7 @@ final class CommitWriter {
       index.addSegment(computeSegmentId(counter), segment);
     }
     term.log().reserveWithin(LogReservation.OtherLimit.LEASE).writeCommit(latest, commit);
+    term.encoder().release();
     if (addedSize.getTotalBytes() > 0) {
       Runnable endStep = () -> admission.endStep(addedSize);
       term.log().addCallback(endStep, endStep);

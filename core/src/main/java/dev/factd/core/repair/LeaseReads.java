@@ -163,6 +163,7 @@ final class LeaseReads {
         return;
       }
       read.addInput(input, now);
+      resolver.releaseInput();
     }
     sendInputs(lease, read);
   }

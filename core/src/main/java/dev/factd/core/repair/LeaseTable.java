@@ -221,7 +221,9 @@ final class LeaseTable {
   private void recordUnsettledRun(ActiveLease lease) {
     Task task = lease.task;
     RecordView record = term.log().readLatest(task.hash, recordBuffer);
-    if (record != null && record.hasValue()) {
+    boolean hasValue = record != null && record.hasValue();
+    recordBuffer.release();
+    if (hasValue) {
       return;
     }
     if (runAdmission.admitRun(task, lease.computation, 0) == null) {

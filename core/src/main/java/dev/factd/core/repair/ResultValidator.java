@@ -95,6 +95,7 @@ final class ResultValidator {
           .addOutcomes(outcome)
           .addVersions(isAccepted && isCommit(result) ? version : 0);
     }
+    recordBuffer.release();
     term.log()
         .addCallback(
             () ->

@@ -109,6 +109,13 @@ final class TaskStarter {
 
   /** {@code offer} is null if the task's function has no worker. */
   void startTask(Task task, @Nullable Offer offer, long now) {
+    advanceTask(task, offer, now);
+    // Each shard has these buffers, which must not all keep a large input.
+    inputs.reset(0);
+    resolver.releaseInput();
+  }
+
+  private void advanceTask(Task task, @Nullable Offer offer, long now) {
     EvidenceTable evidence = term.evidence();
     FunctionState function = task.function;
     long changeCount = evidence.getChangeCount();

@@ -9,6 +9,7 @@ import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.FactAnnotations;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.Notice;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -204,6 +205,24 @@ class FactRecordTest {
     assertThat(record.hasKey(key.getBytes(StandardCharsets.UTF_8))).isTrue();
     assertThat(record.hasKey(otherKey.getBytes(StandardCharsets.UTF_8)))
         .isEqualTo(key.equals(otherKey));
+  }
+
+  @Example
+  void releasedEncoderKeepsNoLargeCommit() {
+    RecordView commit =
+        encoder.encodeCommit(
+            encoder.create(HASH, Definition.getDefaultInstance(), 0),
+            new CommitHeader(1, 1, 1, 1, 1, 1, 1, 1),
+            ByteString.copyFrom(new byte[1 << 20]),
+            new ClosureBuilder(),
+            InputList.of(List.of(createInput(KeyHash.FACT, "cost"))));
+    assertThat(commit.getFirstInputFactHash()).isNotZero();
+    WeakReference<byte[]> encoding = new WeakReference<>(commit.bytes);
+
+    encoder.release();
+    System.gc();
+
+    assertThat(encoding.get()).isNull();
   }
 
   @Example

@@ -70,6 +70,12 @@ public final class InputResolver {
     readBatch.prefetch();
   }
 
+  /** Lets go of the last input, which may be large. */
+  public void releaseInput() {
+    resolved.setEvidence(cursor, 0, 0, null);
+    localCopy.release();
+  }
+
   private @Nullable FactStore findLocalStore(InputCursor fact) {
     return router.getLocalStore(fact.getShard(router.getShardMap()));
   }
