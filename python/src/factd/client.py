@@ -12,6 +12,7 @@ from factd._limits import check_key_collection, check_value, convert_to_millisec
 from factd._lookup_batcher import LookupBatcher
 from factd._lookups import look_up_batch
 from factd._signals import run_close
+from factd._sources import wait_for_lsn
 from factd._writes import Writer
 from factd.consumer import NoticeConsumer
 from factd.errors import FactdError, PermanentError, RetryableError, create_unknown_outcome
@@ -347,6 +348,10 @@ class Client:
             )
             if progress.is_done or time.monotonic() >= deadline:
                 return progress
+
+    def wait_for_source(self, source: str, lsn: str, timeout_s: float) -> int:
+        """Return a revision with all of a PostgreSQL source's transactions through `lsn`, or raise TimeoutError."""
+        return wait_for_lsn(self.get, source, lsn, timeout_s)
 
     def create_publisher(self) -> Publisher:
         publisher = Publisher(self._cluster, self._writer, self._remove_child)

@@ -120,12 +120,8 @@ final class FencedWriter {
         createRequest(changes)
             .addConditions(Condition.newBuilder().setKey(positionKey).setVersion(lsnVersion))
             .setKeepsUnchangedVersions(mode != Mode.RELOAD);
-    if (mode == Mode.COALESCED) {
-      config.maxHoldMillis.ifPresent(builder::setMaxHoldMs);
-    } else {
-      builder.setMaxHoldMs(0);
-    }
-    WriteRequest request = builder.build();
+    WriteRequest request =
+        builder.setMaxHoldMs(mode == Mode.COALESCED ? config.maxHoldMillis : 0).build();
     boolean isLarge =
         request.getChangesCount() > Limits.MAX_BATCH_COUNT
             || request.getSerializedSize() > Limits.MAX_REQUEST_BYTES - Limits.MAX_KEY_BYTES;

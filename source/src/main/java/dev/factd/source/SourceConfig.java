@@ -43,6 +43,11 @@ public final class SourceConfig {
   private static final int DEFAULT_HEARTBEAT_TTL_MILLIS = 10_000;
   private static final int MAX_HEARTBEAT_TTL_MILLIS = 86_400_000;
 
+  /**
+   * The cluster would hold a write for up to 16 s for one slow fact, and with it all later rows.
+   */
+  private static final int DEFAULT_MAX_HOLD_MILLIS = 1000;
+
   final String name;
   final String url;
   final @Nullable String user;
@@ -50,7 +55,7 @@ public final class SourceConfig {
   final String publication;
   final String slot;
   final Duration heartbeatTtl;
-  final OptionalInt maxHoldMillis;
+  final int maxHoldMillis;
   final List<TableMapping> tables = new ArrayList<>();
 
   private SourceConfig(JsonNode root, Path file) {
@@ -73,7 +78,8 @@ public final class SourceConfig {
         Duration.ofMillis(
             getInteger(root, "heartbeat_ttl_ms", 1000, MAX_HEARTBEAT_TTL_MILLIS)
                 .orElse(DEFAULT_HEARTBEAT_TTL_MILLIS));
-    maxHoldMillis = getInteger(root, "max_hold_ms", 0, Limits.MAX_HOLD_MILLIS);
+    maxHoldMillis =
+        getInteger(root, "max_hold_ms", 0, Limits.MAX_HOLD_MILLIS).orElse(DEFAULT_MAX_HOLD_MILLIS);
     checkArgument(
         root.path("tables").isArray() && !root.path("tables").isEmpty(),
         "tables must be a list with at least one table");
