@@ -30,3 +30,9 @@ In the simulation, a converged cluster must list every fact whose run reads a re
 An unparsable rate took five times as long as a valid one. Each dependent waited for its failed input twice as a hint, ran, was parked by its read, and waited again.
 If a function's inputs before the failed one are unchanged, it would stop at that read, so the leader now records that run without a worker (`TaskStarter.skipParkedRun`).
 It relies on the order of reads that the last commit reported. It does so only if all missing inputs are FAILED, and the commit has no segment.
+
+## Readers of a newly defined input
+
+A fact that asked for an undefined input names only that input. Once it is defined and reads a written key, a wait for that write ended before the
+fact had run again. An older test hid this behind a grace period of 100 ms. Such a fact now counts like one with an unlogged run: every wait covers it until it is VALID, FAILED or blocked again.
+A wait can still end in the moment before the reader's leader hears of the definition.

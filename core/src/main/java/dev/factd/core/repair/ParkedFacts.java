@@ -57,6 +57,9 @@ final class ParkedFacts {
       if (!watches.isInputFailed(rows.getFirstEdge(row))) {
         backlog.setFlags(row, rows.getFlags(row) & ~StatusRows.FAILED);
       }
+      if (rows.hasFlag(row, StatusRows.INPUT_UNDEFINED)) {
+        backlog.setFlags(row, rows.getFlags(row) | StatusRows.UNLOGGED_RUNS);
+      }
       backlog.queueRow(
           row, RowList.Rank.createCoarse(backlog.getKey(row).rank().cause(), true, false));
       tasks.publishStatus(rows.getHash(row));

@@ -89,7 +89,10 @@ final class Task implements Repair {
 
   boolean areReadsIncomplete;
 
-  /** The fact has no value, and may have had a run without an outcome under an earlier leader. */
+  /**
+   * The fact has no value, and only a run can show what it reads: it may have had one without an
+   * outcome under an earlier leader, or an input that it lacked has been defined.
+   */
   boolean mayHaveUnloggedRuns;
 
   /** While WAITING: the task has yet to confirm or merge what its inputs have reported. */

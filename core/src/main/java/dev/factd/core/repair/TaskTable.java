@@ -449,6 +449,8 @@ final class TaskTable {
    */
   void setUndefinedFact(Task task, Attempt attempt, long undefinedFactHash) {
     if (attempt.undefinedFactHash != undefinedFactHash) {
+      // A first definition has no revision, and the new fact may read any key.
+      task.mayHaveUnloggedRuns |= undefinedFactHash == 0;
       attempt.undefinedFactHash = undefinedFactHash;
       if (undefinedFactHash != 0) {
         withdrawValue(task, attempt);

@@ -9,6 +9,9 @@ import dev.factd.core.api.NodeConfig;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.ResultKind;
@@ -22,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A wait judges an evicted fact by the status that the eviction has logged. */
 class EvictedFactWaitTest {
@@ -283,6 +288,33 @@ class EvictedFactWaitTest {
     try (TestCluster context = TestCluster.startWithShardOnEachNode(1, 2)) {
       assertThat(listUnrepairedReadersOfANewInput(context)).isEmpty();
     }
+  }
+
+  /** No grace period follows the wait, and the readers need 400 ms on the worker's 16 slots. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 3_000})
+  void waitCoversSlowReadersOfANewlyDefinedInput(int blockedMillis) {
+    try (TestCluster context = new TestCluster(1, 2)) {
+      String cost = context.findKey("cost", 1);
+      List<String> keys =
+          defineQuotes(context, TestCluster.createProgram(10, 100, Key.ofFact(cost)));
+      context.startWorker();
+      context.runFor(blockedMillis);
+      long revision = context.putEvidence("rate", 2).getRevision();
+      context.defineFact(cost, Key.ofEvidence("rate"));
+      context.waitUntilValid(cost);
+
+      assertThat(waitForRepairs(context, revision, 35_000).getIsDone()).isTrue();
+
+      assertThat(getStatuses(context, keys)).containsOnly(FactStatus.FACT_STATUS_VALID);
+    }
+  }
+
+  private static List<FactStatus> getStatuses(TestCluster context, List<String> keys) {
+    return Inspections.listAll(context, ListFactsRequest.newBuilder()).getFactsList().stream()
+        .filter(fact -> keys.contains(fact.getKey()))
+        .map(ListedFact::getStatus)
+        .toList();
   }
 
   /** The readers are retried after the write, and before the definition of their input. */
