@@ -34,6 +34,19 @@ for each state machine, and the core's has the server's loops, before they paced
 | Its stale-hit p99, ms | 234, 243, 194 | **257, 228, 255** | |
 | `run.py 1024 350 0`: cores of an idle node | not run | 0.11-0.13 | 0.1 |
 
+The commits before and after the switch were compared in the same way, with that graph for 19 s, storms at 1 and 7 s, and a SIGKILL of the root leader at 8 s. No run had a violation or a refused lookup.
+
+| Measure | SOFAJRaft | Core |
+| --- | --- | --- |
+| Gap of lookups, ms | 47, 28, 30 | 39, 23, 38 |
+| Gap of writes, ms | 136, 230, 124 | 150, 101, 210 |
+| Gap of commits, ms | 303, 326, 290 | 241, 266, 289 |
+| Lookup p99, ms | 29, 37, 32 | 21, 21, 25 |
+| Stale-hit p99 of the first storm, ms | 420, 349, 427 | 377, 360, 350 |
+| Server CPU time with the load, s | 489, 440, 436 | 402, 391, 388 |
+
+Peak rates, slow syncs, long round trips, TLS and a node with 2 cores were not compared.
+
 On 4 cores of a shared machine, one run each: aligning the idle heartbeats took that node from 0.08-0.10 to 0.06-0.07 cores, and 445 of its groups had a new leader 0.26 s after a SIGKILL.
 
 ## Where an entry's time goes
