@@ -28,8 +28,23 @@ In the simulation, a converged cluster must list every fact whose run reads a re
 ## A storm of failures
 
 An unparsable rate took five times as long as a valid one. Each dependent waited for its failed input twice as a hint, ran, was parked by its read, and waited again.
-If a function's inputs before the failed one are unchanged, it would stop at that read, so the leader now records that run without a worker (`TaskStarter.skipParkedRun`).
-It relies on the order of reads that the last commit reported. It does so only if all missing inputs are FAILED, and the commit has no segment.
+If a function's other inputs are unchanged, it would stop at that read, so the leader now records that run without a worker (`TaskStarter.skipParkedRun`).
+That needs a single missing input, and a commit without a segment. With several FAILED inputs, the task runs, but no longer waits a second time first.
+
+The first version took the first of several missing inputs, and only the inputs before it. That relied on the order of reads in the last commit, which a worker
+may fail to report. One seed in 16,000 then lost a dependent from a listing, and a wrong order could also have kept a fact FAILED.
+
+One node and 64 slots on four cores of a busy machine; 60,000 facts of 2 ms, of which 50,000 read two facts that fail. Times are in seconds, and each cell lists its runs.
+
+| Build | Storm of values | First storm of failures | Second |
+| --- | --- | --- | --- |
+| 0.5.0 | 2.5-3.7 | 6.7, 6.5, 9.0 | 3.9, 4.2, 5.5 |
+| The first version | 2.4-2.7 | 5.1, 4.6 | 3.8, 3.0 |
+| The present one, beside 0.5.0's third run | 2.6-3.1 | 10.6 | 4.0 |
+
+**The target, a storm of failures as fast as one of values, is missed,** and these runs show no gain of the present version. Its first storm also pays for cold code.
+About half of the engine's time goes to statuses between leaders: each inheritance is a request, a leadership check and a reply, built as Protocol Buffers objects.
+The next step is to inherit from the logged outcome in a local replica, as a value is read from one.
 
 ## Readers of a newly defined input
 

@@ -37,3 +37,32 @@ About one seed in 100 with a small heap stalled, and one in 5,000 with a large o
 | A reader of a long blocked chain kept its value. | A parked fact got a task to confirm its cause, and lost it before the reply. A watch does not report a new cause revision. | The task stays for 5 s, and its release repeats the readers' requests. |
 | A cycle never failed. | The origin's task started its probes at a reader's request, and parked readers send none. | A returned or arriving probe starts them. |
 | A listing lacked dependents, so a wait could end early. | A blocked fact passed on its stale commit, which named its present reader. That looked like superseded reads around a cycle, so the reader withheld its keys for ever. | The commit's keys are passed on with a version that stays current. Withheld keys now count as unknown. |
+
+## Measurements
+
+A change of one record, behind a storm of 786,000 facts on a heap of 256 MiB, was announced within 453 ms (one run on a busy machine). Release 0.5.0 took 21 s.
+
+The shapes of `generate.py` with seed 101, once each. The real runs are of 75d4bb50, on a quiet machine with 32 vCPUs, and include the other changes up to that commit.
+The virtual ones are of 15f8c389, at a scale of 0.1, or 0.02 for `revalue`. No run had a violation.
+
+| Shape | Limit | Virtual time | Real processes |
+| --- | --- | --- | --- |
+| `deep`: one chain of 44, ms | 410 to 476 | 607, 368 | 485, 498 |
+| `deep`: storms over their floor | 1.7 | 1.10, 1.23 | 4.2, 3.5 |
+| `stream`: large storms over their floor | 1.7 | 1.25, 1.26 | 3.2, 2.9 |
+| `revalue`: storms over their floor | 1.3 | 1.15, 1.05 | 2.3, 2.2 |
+| `revalue`: small changes beside them, ms | 63 | 64, 111, 66 | 822, 360, 833 |
+
+Every real limit is missed. The policy meets the limits of the storms in virtual time, which has unlimited cores, so the real gap is probably CPU time and queuing. These runs were not profiled.
+The rows and the index were not timed alone on real processes.
+
+## Remaining work
+
+1. **Size.** `core.repair` and `core.inspect` have 14,085 lines, and `core.index` 742. Release 0.5.0 had 11,421, and the target was a quarter less. Rollouts, guards and flat leases added about 1,600.
+   Tasks and rows are described twice, in `InputDescriber`, `RepairDescriber` and `CycleDetector`. Keeping all state of a blocked fact in its row would remove that.
+2. **One-way stages.** Finding (`StaleFinder`, `CandidateBatch`, `CandidateChecker`) and ordering (`TaskLoader`, `TaskQueue`) no longer call back. `TaskTable.Listener` still does.
+   Its status changes cannot simply be queued: a published version promises that the earlier ones have been sent.
+3. **Allocation.** A stale fact still allocates a function name, a rank and a list key, which die at once. Each repair allocates a task and a copy of its record.
+4. **Memory.** A node reserves 120 bytes for each fact replica, for a storm of all facts. A fact that is merely stale needs half of its row.
+5. Replicas search a storm that lasts over 10 s, although its leader is making progress. They could wait for the watermark instead.
+6. The origin of a FAILED cycle can get a task again every 3 s, if its last probe returns just after its release. That costs only messages.

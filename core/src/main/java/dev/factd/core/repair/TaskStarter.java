@@ -62,7 +62,6 @@ final class TaskStarter {
   // Whether the function would read the values of the stored commit, apart from missingInputs.
   private boolean areValuesUnchanged;
   private boolean hasFailedInput;
-  private int firstMissingIndex;
   private long cutoffCount;
 
   TaskStarter(
@@ -265,7 +264,7 @@ final class TaskStarter {
     hasFailedInput =
         task.haveHintsFailed
             && hasWorker
-            && !missingInputs.isEmpty()
+            && missingInputs.size() == 1
             && record.getListedClosure().getSegmentCount() == 0
             && !inputs.isFull()
             && wouldRepeatRun(task, record);
@@ -290,7 +289,6 @@ final class TaskStarter {
     while (hint.advance()) {
       ResolvedInput input = resolver.resolveInput(hint);
       if (input == null) {
-        firstMissingIndex = missingInputs.isEmpty() ? inputs.getCount() : firstMissingIndex;
         missingInputs.add(hint.toRef());
       } else {
         inputs.addInput(input);
@@ -313,12 +311,12 @@ final class TaskStarter {
   }
 
   /**
-   * Early cutoff for a failure: records the run that would stop at the first missing input, so that
-   * the task inherits its failure without a worker. See journal/logged-outcomes.md.
+   * Early cutoff for a failure: records the run that would stop at the only missing input, so that
+   * the task inherits its failure without a worker. It assumes no order of reads. See
+   * journal/logged-outcomes.md.
    */
   private void skipParkedRun(Task task, FactRecord record, Computation computation) {
-    tasks.recordAttempt(
-        task, computation.withFirstInputs(firstMissingIndex), List.of(missingInputs.getFirst()));
+    tasks.recordAttempt(task, computation, List.of(missingInputs.getFirst()));
     tasks.setHints(task, record.getInputs());
     task.waitCount = 0;
     if (!tasks.dropStaleAttempt(task)) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.FunctionVersion;
+import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.VersionedKey;
 import dev.factd.simulation.client.Writer;
@@ -40,13 +41,36 @@ class EarlyCutoffTest {
     return keys.subList(earlierCount, keys.size());
   }
 
+  /** The worker reports no order of reads, so the commit lists the inputs as the hints do. */
+  @SeededTest
+  void failureWithoutARunDependsOnTheOtherInputsInAnyOrder(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      Program.Step check = new Program.FailIf(Key.ofEvidence("rate"), 13);
+      context.defineFact("cost", new Program(TestCluster.FUNCTION, List.of(check), 1_000, 0));
+      List<Key> hints = List.of(Key.ofFact("cost"), Key.ofEvidence("fee"));
+      context.startWorker();
+      context.waitUntilValid("cost");
+      context.defineFact(
+          "quote", TestCluster.createProgram(1_000, 1, hints.getLast(), hints.getFirst()), hints);
+      context.waitUntilValid("quote");
+      context.putEvidence("rate", 13);
+      context.waitForStatus("quote", FactStatus.FACT_STATUS_FAILED);
+
+      context.defineFact("report", Key.ofFact("quote"));
+      context.waitForStatus("report", FactStatus.FACT_STATUS_FAILED);
+
+      assertThat(Inspections.listDependents(context, KeyKind.KEY_KIND_EVIDENCE, "fee"))
+          .containsExactlyInAnyOrder("quote", "report");
+    }
+  }
+
   @SeededTest
   void readerOfAFailedInputFailsWithoutARun(long seed) {
     try (TestCluster context = new TestCluster(seed, 2)) {
       Program.Step check = new Program.FailIf(Key.ofEvidence("rate"), 13);
       context.defineFact("cost", new Program(TestCluster.FUNCTION, List.of(check), 1_000, 0));
       context.defineFact("tax", Key.ofFact("cost"));
-      context.defineFact("quote", Key.ofEvidence("fee"), Key.ofFact("cost"), Key.ofFact("tax"));
+      context.defineFact("quote", Key.ofEvidence("fee"), Key.ofFact("tax"));
       context.startWorker();
       context.waitUntilValid("quote");
       int leaseCount = context.cluster.getHistory().getLeasedKeys().size();

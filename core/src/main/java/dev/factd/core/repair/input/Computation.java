@@ -49,10 +49,6 @@ public record Computation(
     return withInputs(inputs.select(readIndexes));
   }
 
-  public Computation withFirstInputs(int count) {
-    return withInputs(inputs.copyPrefix(count));
-  }
-
   public Computation withoutAnyInput() {
     return withInputs(new InputList());
   }
