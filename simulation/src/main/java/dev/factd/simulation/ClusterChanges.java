@@ -10,9 +10,11 @@ import dev.factd.protocol.Rollout;
 import dev.factd.protocol.RolloutState;
 import dev.factd.simulation.client.ClientTransport;
 import dev.factd.simulation.client.Workload;
+import dev.factd.simulation.cluster.SimulatedCluster;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoublePredicate;
 import java.util.function.Function;
 
 /**
@@ -27,10 +29,13 @@ final class ClusterChanges {
   private final Workload workload;
   private final boolean hasExpiries;
   private final boolean hasRollouts;
+  private final boolean hasLimitedBandwidth;
   private final boolean hasDefiningReads;
 
-  ClusterChanges(long seed, Scheduler scheduler, ClientTransport transport, Workload workload) {
-    this.scheduler = scheduler;
+  ClusterChanges(
+      long seed, SimulatedCluster cluster, ClientTransport transport, Workload workload) {
+    scheduler = cluster.getScheduler();
+    hasLimitedBandwidth = cluster.getSettings().raft().linkBytesPerSecond() != Long.MAX_VALUE;
     this.transport = transport;
     this.workload = workload;
     hasExpiries = seed % 6 == 1;
@@ -62,30 +67,48 @@ final class ClusterChanges {
                   .filter(EvidenceRecord::hasTtlRemainingMs)
                   .toList());
     }
-    if (hasRollouts) {
-      waitForRollouts(convergence);
+    if (hasRollouts && hasLimitedBandwidth) {
+      waitForSlowRollouts(convergence);
+    } else if (hasRollouts) {
+      for (Rollout rollout : findRunningRollouts(convergence)) {
+        waitForRollout(convergence, rollout.getFunction());
+      }
     }
+  }
+
+  /** Wide aggregates are repaired after every step, so each tenth has a timeout of its own. */
+  private void waitForRollout(Convergence convergence, String function) {
+    for (int tenth = 1; tenth <= 11; tenth++) {
+      int percent = 10 * tenth;
+      waitForAdvance(convergence, function, movedPercent -> movedPercent >= percent);
+    }
+  }
+
+  /** Waits until the rollout has ended, or {@code isReached} accepts its moved percentage. */
+  private void waitForAdvance(Convergence convergence, String function, DoublePredicate isReached) {
+    convergence.waitUntilEmpty(
+        CLUSTER_CONVERGES,
+        "rollouts do not advance",
+        () ->
+            findRunningRollouts(convergence).stream()
+                .filter(rollout -> rollout.getFunction().equals(function))
+                .filter(rollout -> !isReached.test(rollout.getMovedPercent()))
+                .toList());
   }
 
   /**
    * Every rollout must keep moving facts until it ends. With wide aggregates and a slow network
    * that takes thousands of seconds, so an operator then pauses those that have just advanced.
    */
-  private void waitForRollouts(Convergence convergence) {
+  private void waitForSlowRollouts(Convergence convergence) {
     long deadlineNanos = scheduler.getTimeNanos() + MAX_ROLLOUT_NANOS;
     for (List<Rollout> running = findRunningRollouts(convergence);
         !running.isEmpty();
         running = findRunningRollouts(convergence)) {
       boolean isOverdue = scheduler.getTimeNanos() > deadlineNanos;
       for (Rollout earlier : running) {
-        convergence.waitUntilEmpty(
-            CLUSTER_CONVERGES,
-            "rollouts do not advance",
-            () ->
-                findRunningRollouts(convergence).stream()
-                    .filter(rollout -> rollout.getFunction().equals(earlier.getFunction()))
-                    .filter(rollout -> rollout.getMovedPercent() <= earlier.getMovedPercent())
-                    .toList());
+        waitForAdvance(
+            convergence, earlier.getFunction(), percent -> percent > earlier.getMovedPercent());
         if (isOverdue) {
           workload.pauseRollout(earlier.getFunction());
         }

@@ -156,7 +156,7 @@ public final class Simulation {
     Invariant.CLUSTER_CONVERGES.checkProgress(
         scheduler.runUntil(started::isDone, 30 * SECOND), () -> "the cluster does not start");
 
-    ClusterChanges clusterChanges = new ClusterChanges(seed, scheduler, transport, workload);
+    ClusterChanges clusterChanges = new ClusterChanges(seed, cluster, transport, workload);
     clusterChanges.start();
     FaultInjector faults = new FaultInjector(cluster);
     faults.start(/* hasDuplicateProcesses= */ seed % 7 == 0);
