@@ -71,3 +71,6 @@ So the copies of an entry's 350 bytes do not matter, and the target needs fewer 
 Tests that held SOFAJRaft's frames now hold the core's messages. Three tests of recovery epochs blocked the state machine's executor, which is now the replica's own loop, so they block the epoch's snapshot write.
 A leader no longer limits the number of small requests, so that row of `LaggingMemberTest` is gone. Running them on the core found no fault in it. Reading them found five things that the host lacked:
 the status text for `damaged/`, the check of a target's members, early snapshots, the bound on catch-up bytes, and slower queries with many replicas.
+
+Later, two of 45 seeds of `ConvergenceTest` stalled with one deaf node, and `LargeFrameLossTest` stalled in another process in the same minute. That looked like a fault of the core. All test clusters had one cluster id, and
+one had bound the port of the other's unstarted node, so they fenced each other's processes. Two clusters that share such a port reproduce the stall, unless their ids differ, as they now do.

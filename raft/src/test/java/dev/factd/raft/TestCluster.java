@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -69,6 +70,12 @@ final class TestCluster implements AutoCloseable {
   Members knownMembers;
   LogPosition knownPosition = LogPosition.EMPTY;
   int preferredLeader;
+
+  /**
+   * Another process may bind the port of a node that is not running, and would fence this cluster's
+   * nodes.
+   */
+  private final String clusterId = UUID.randomUUID().toString();
 
   private final Path directory;
   private final Map<Integer, String> addresses = new HashMap<>();
@@ -126,7 +133,8 @@ final class TestCluster implements AutoCloseable {
   void startNodes(int... nodeIds) throws IOException {
     for (int nodeId : nodeIds) {
       TestNode node =
-          new TestNode(nodeId, addresses, getDataDirectory(nodeId), settings, fatalErrors::add);
+          new TestNode(
+              clusterId, nodeId, addresses, getDataDirectory(nodeId), settings, fatalErrors::add);
       node.transport.setHandler(
           HostContext.CHANNEL,
           (senderId, payload) ->

@@ -28,6 +28,7 @@ final class TestNode {
   private final Set<Integer> allNodeIds;
 
   TestNode(
+      String clusterId,
       int nodeId,
       Map<Integer, String> addresses,
       Path dataDirectory,
@@ -41,7 +42,7 @@ final class TestNode {
     InetSocketAddress bindAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     transport =
         new PeerTransport(
-            new TransportConfig(nodeId, "test", bindAddress, address, null), loops.next());
+            new TransportConfig(nodeId, clusterId, bindAddress, address, null), loops.next());
     consensus =
         new RaftHost(
             dataDirectory,
