@@ -22,7 +22,8 @@ A conditional write gave every record a new version, so each heartbeat and each 
 
 One write is in flight. Pipelining would let writes share one hold instead of two, but a later write could then apply after an earlier one has failed.
 
-At first the cluster chose the hold. A test with one repair that never ends then took 18 s, since a starved fact gets holds of up to 16 s, which also outlast the heartbeat. The source now limits them to 1 s.
+At first the cluster chose the hold. But a starved fact gets holds of up to 16 s, which outlast the heartbeat, so the source limits its own to 1 s. A test with a repair that never ends drew attention to
+this by taking 18 s. The guess that the source had been held was wrong: it was the test's delete of that fact. With the limit, a row behind 500 updates of the hot key arrived after 1 to 2 s.
 
 The newest instance wins, and the older exits. A standby was rejected: creating a slot waits for running transactions for any time, which a standby
 cannot tell from a pause.

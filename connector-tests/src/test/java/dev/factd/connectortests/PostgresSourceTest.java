@@ -12,12 +12,14 @@ import dev.factd.client.FactdClient;
 import dev.factd.client.LookupOptions;
 import dev.factd.launcher.JavaProcess;
 import dev.factd.launcher.LocalCluster;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Lsns;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SystemKeys;
+import dev.factd.protocol.WriteRequest;
 import dev.factd.worker.FactContext;
 import dev.factd.worker.Worker;
 import java.io.IOException;
@@ -471,7 +473,12 @@ class PostgresSourceTest {
 
       assertThat(readEvidence()).isEqualTo(Map.of("1", "501", "2", "7"));
       assertThat(client.getNodeStatus().getTotalHeldWriteCount() - heldCount).isLessThan(100);
-      client.deleteFact(name);
+      // The fact may be starved by now, which would hold its delete for 16 s.
+      client.write(
+          WriteRequest.newBuilder()
+              .addChanges(Change.newBuilder().setDeleteFact(name))
+              .setMaxHoldMs(0)
+              .build());
     }
   }
 
