@@ -41,6 +41,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Lookups and writes
 
+- [The path of an evidence write](evidence-path.md): a profile, and the plan for 250,000 writes a second.
 - [The barrier](barrier.md)
 - [The barrier counts Raft's voters](barrier-quorum.md)
 - [The lookup path](lookup-path.md)

@@ -50,3 +50,12 @@ A STALE fact is published with its last commit. After a recovery all facts are S
 
 After partitions are added, a key's new records would go to another partition than its old ones, which stay for ever. A tombstone in the old
 partition could be consumed after the new value. The sink therefore keeps the partition count of its first start.
+
+## Speed
+
+The target is 300,000 notices a second. With one thread, the sink published 237,000, and copied the current state at 77,000 records a second (one run, 32 vCPUs). That thread built the records,
+compressed them inside `send`, and then waited for the commit. The scan had one page in flight.
+
+Now a transaction collects its notices first, and encodes the partitions in parallel; the order within a partition stays. Eight pages are in flight. The scan reached 113,000 on a host
+that withheld a tenth of the CPU time. Both such runs timed out before the notices, so **the gain for notices is not measured, and the target is not shown to be met.** Run
+`connector-tests/benchmark` on a quiet machine; it needs about three minutes. If it is still short, the next steps are to build the next transaction during the commit, and to take the SDK's parsing off its one I/O thread.
