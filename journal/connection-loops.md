@@ -25,3 +25,11 @@ The root group's Raft messages and forwarded writes have a link between the node
 | One balancer for connections and shards, by the load of each | It needs a measurement for each of thousands of connections. Round robin over a power of two needs none. |
 | Each thread runs its own barriers | Not built. A round costs two messages and two wake-ups, as much as the two hand-offs that it would save, and commits now share the rounds of lookups. With several threads the rounds would multiply. |
 | Clients on the shard thread too | The first steps of a storm take milliseconds, and would delay VALID lookups until the pool had grown. |
+
+## Costs, and what was not measured
+
+[pacing.md](pacing.md) has the runs. The moving connections were timed only together with the pacer, and at 60,000 lookups a second only the workers' pool stayed on its home thread.
+
+- Until a pool has grown, which takes 20 ms of overload, TLS handshakes and the parsing of large requests delay the node's barriers.
+- A shard's long step delays the heartbeats of the workers on its thread. The thread reads its sockets before its next timer, so their leases survive.
+- The gaps after the loss of the root leader, TLS, slow syncs and a node with 2 cores were not timed. `factd verify --seed 7701` with seven kinds of fault had no violation.
