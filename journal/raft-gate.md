@@ -68,7 +68,9 @@ None failed in `consensus.raft` or `consensus.replica`.
 | Just before 1b2cb88f | 16,000 from 700,000 | 1 takeover with two leaders in a term, 1 slow rollout |
 
 Each cause has a fix. The seeds of the takeover, the moves and one fault of the simulation passed on their own builds with only that fix. The others were not replayed; their symptoms
-have not recurred. 5,000 seeds on b86341c9 all passed.
+have not recurred.
+
+Of 26,000 further seeds, on b86341c9 and shortly after, one stalled in a listing, which has a fix too. On 81223e58, 8,000 seeds from 1,400,000 and 1,600 with overlapping failures all passed.
 
 | Item | State |
 | --- | --- |
