@@ -45,8 +45,8 @@ inputs in every bucket can commit only between two steps.
 
 - A commit of release 0.5.0 or earlier names no bucket, so all such facts of a function go stale at its first step.
 - An aggregate over a function has up to 1,024 more entries, and is repaired after each step. With many of them, simulation seeds moved only 4 buckets a second.
-  On a link of 200 kB/s it was 4% in 90 s. The simulation gives each tenth of a rollout a timeout of its own. Only on seeds with limited
-  bandwidth does it require just progress, and pause a rollout that still advances after 90 s.
+  On a link of 200 kB/s it was 4% in 90 s. The simulation gives each tenth of a rollout a timeout of its own. Only with a large graph
+  on that link does it require just progress, and pause a rollout that still advances after 90 s.
 - The cost of the bucket entries to lookups and commits outside a rollout was not measured on its own.
 
 ## Next steps

@@ -11,6 +11,7 @@ import dev.factd.protocol.RolloutState;
 import dev.factd.simulation.client.ClientTransport;
 import dev.factd.simulation.client.Workload;
 import dev.factd.simulation.cluster.SimulatedCluster;
+import dev.factd.simulation.model.RandomGraph;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,19 +24,26 @@ import java.util.function.Function;
  */
 final class ClusterChanges {
   private static final long MAX_ROLLOUT_NANOS = 90 * Scheduler.SECOND;
+  private static final long SLOW_LINK_BYTES_PER_SECOND = 200_000;
 
   private final Scheduler scheduler;
   private final ClientTransport transport;
   private final Workload workload;
   private final boolean hasExpiries;
   private final boolean hasRollouts;
-  private final boolean hasLimitedBandwidth;
+  private final boolean areRolloutsSlow;
   private final boolean hasDefiningReads;
 
   ClusterChanges(
-      long seed, SimulatedCluster cluster, ClientTransport transport, Workload workload) {
+      long seed,
+      RandomGraph.Shape shape,
+      SimulatedCluster cluster,
+      ClientTransport transport,
+      Workload workload) {
     scheduler = cluster.getScheduler();
-    hasLimitedBandwidth = cluster.getSettings().raft().linkBytesPerSecond() != Long.MAX_VALUE;
+    areRolloutsSlow =
+        shape == RandomGraph.Shape.LARGE
+            && cluster.getSettings().raft().linkBytesPerSecond() <= SLOW_LINK_BYTES_PER_SECOND;
     this.transport = transport;
     this.workload = workload;
     hasExpiries = seed % 6 == 1;
@@ -67,7 +75,7 @@ final class ClusterChanges {
                   .filter(EvidenceRecord::hasTtlRemainingMs)
                   .toList());
     }
-    if (hasRollouts && hasLimitedBandwidth) {
+    if (hasRollouts && areRolloutsSlow) {
       waitForSlowRollouts(convergence);
     } else if (hasRollouts) {
       for (Rollout rollout : findRunningRollouts(convergence)) {

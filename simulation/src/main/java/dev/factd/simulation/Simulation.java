@@ -156,7 +156,8 @@ public final class Simulation {
     Invariant.CLUSTER_CONVERGES.checkProgress(
         scheduler.runUntil(started::isDone, 30 * SECOND), () -> "the cluster does not start");
 
-    ClusterChanges clusterChanges = new ClusterChanges(seed, cluster, transport, workload);
+    ClusterChanges clusterChanges =
+        new ClusterChanges(seed, graph.getShape(), cluster, transport, workload);
     clusterChanges.start();
     FaultInjector faults = new FaultInjector(cluster);
     faults.start(/* hasDuplicateProcesses= */ seed % 7 == 0);

@@ -79,6 +79,10 @@ public final class RandomGraph {
     factKeys.forEach(key -> catalog.addInitialDefinition(drawDefinition(key)));
   }
 
+  public Shape getShape() {
+    return shape;
+  }
+
   public List<String> getEvidenceKeys() {
     return evidenceKeys;
   }
