@@ -8,7 +8,7 @@ table, and Protocol Buffers builders. A lease kept about ten objects and a whole
 
 ## The stages
 
-A commit passes through these classes in order. None of them makes an object for each input, notice or result.
+A commit passes through these classes in order. None keeps an object for each input, notice or plain result. A lease still has a task, a record and a computation.
 
 | Stage | Classes | Data |
 | --- | --- | --- |
@@ -22,22 +22,46 @@ A commit passes through these classes in order. None of them makes an object for
 ## Roofline
 
 For a quote with three inputs, on three replicas. The roofline is an estimate: 25 ns for a cache line whose miss overlaps with others, and 1.5 ns
-for each byte that is encoded or decoded. The measured columns are shares of a CPU profile of `fulwood-small.json --peak` on 32 vCPUs, times that
-run's server time for each commit. Both runs had about 61 µs, the second because its host took a third of the CPU time, so the fall is understated.
+for each byte that is encoded or decoded. The measured columns are shares of one CPU profile of `fulwood-small.json --peak` on 32 vCPUs, times that
+run's server time for each commit. The first already had the record views and the encoded notices.
 
-| Stage, µs | Roofline | With objects | Flat |
+| Stage, µs | Roofline | Before flat inputs and leases | At the end |
 | --- | --- | --- | --- |
-| Find and order | 0.7 | 3.6 | 4.1 |
-| Resolve inputs | 1.1 | 6.8 | 7.0 |
-| Waits for inputs of other shards | 0.2 | 3.2 | 3.2 |
-| Lease, with its serialization | 0.3 | 4.7 | 1.6 |
-| Validate and append | 0.9 | 7.8 | 5.6 |
-| Apply and announce, three times | 0.8 | 2.6 | 2.9 |
-| Snapshots and log writes, three times | 1.2 | 5.4 | 11.4 |
-| Sockets, wake-ups and barriers | 0.8 | 17 | 15 |
-| Compiler and collector | 0 | 6.2 | 8.0 |
+| Find and order | 0.7 | 3.6 | 3.4 |
+| Resolve inputs | 1.1 | 5.9 | 5.5 |
+| Waits for inputs of other shards | 0.2 | 3.8 | 2.8 |
+| Lease, with its serialization | 0.3 | 4.7 | 0.9 |
+| Validate and append | 0.9 | 7.8 | 4.5 |
+| Apply and announce, three times | 0.8 | 2.6 | 2.4 |
+| Snapshots and log writes, three times | 1.2 | 5.4 | 4.9 |
+| Compiler and collector | 0 | 6.2 | 7.9 |
+| The rest: sockets, wake-ups, barriers, Raft, the replica index | 0.8 | 20.7 | 12.1 |
+| All | 6 | 60.7 | 44.4 |
 
-FIGURES
+## Result
+
+Three alternating runs of `factd bench --workload workloads/fulwood-small.json --peak --peak-phase 6s` on 32 vCPUs, both on the Raft core. The later build also has the
+new threads of connections and the batched finder, so the gain is not that of this design alone. Its runs had no violation. The earlier build's were stopped before their check.
+
+| | 762e7781 | 56494e01 | Target |
+| --- | --- | --- | --- |
+| Commits/s, thousands | 291, 302, 323 | 348, 344, 391 | 850 |
+| Commits per server CPU second, thousands | 16.3, 17.9, 18.9 | 21.9, 21.1, 25.6 | 60 |
+| Allocated KB for each commit | 10.9, in an earlier run | 6.2, 6.2, 6.2 | 1 |
+| Lookups/s, millions | 5.7, 6.4, 6.7 | 8.6, 8.5, 9.3 | 7 |
+| Load of 2.5 million facts, s | 18.6, 15.5, 14.8 | 13.8, 13.9, 12.4 | |
+
+Only the lookups meet their target. The benchmark's clients take another 16 to 18 µs for each commit. A load of `fulwood-one-machine.json`, before the lower
+heap target, had 22 of its 40 million facts after 170 s, and was stopped: it is no faster than before.
+
+The steps were not timed one by one, since the host's contention moved single runs by more than a step gains. What the profiles and counts attribute to each:
+
+| Step | Its own effect |
+| --- | --- |
+| Record views, encoded notices, pending writes as offsets | None that one run could show: 31.9 µs on the shard threads against 32.1, and 11.6 KB against 10.9. Inputs were still converted from objects. |
+| Flat inputs and leases | The lease fell from 4.7 to 0.9 µs, and validation from 7.8 to 4.5 µs together with the flat results. 8.9 KB were allocated in one smaller run. |
+| Version filter, tables by address, reused lookup buffers | Together, from about 470,000 to 730,000 lookups per server CPU second, with the new threads. Resolving inputs hardly changed. |
+| One cache of remote inputs, snapshot buffer | Not measured. With three nodes, every input is local. |
 
 ## Decisions
 
@@ -46,7 +70,7 @@ FIGURES
   to forward it costs only time. Unknown fields are serialized last, so `ResponseStream` never merges a plain element behind an encoded one.
 - **The result rereads its record.** Keeping the record with the lease saves two cache misses that overlap, and costs two that do not, and a copy by the collector.
 - **A filter in front of the evidence table.** `ChangeFilter` has the newest version of each of 16,384 buckets. An input that was repaired moments ago
-  passes it. At 200 writes a second, a commit that is minutes old does not, and pays one more read. `--peak` has no concurrent writes, so it shows the filter at its best.
+  passes it. At 200 writes a second, a commit that is minutes old does not, and pays one more read. `--peak` has no concurrent writes, so it shows the filter at its best, and the lookups of a cluster with steady writes gain less.
 - **One cache of remote inputs for each node.** Two leaders that miss at the same moment still both send a request.
 - **No migration.** A flag marks the commits that have a time, a function version and buckets, and older ones are read as they are. The new fields
   add 15 bytes to a quote. Packing a bucket into its revision saved 4 of them, but overflowed above 2^53, which `--min-base-version` allows.
@@ -61,8 +85,8 @@ FIGURES
 
 ## Next
 
-1. A shard's leader is one thread, so 9 shards bound the peak before the cores do. One run with 18 shards gave 399,000 commits a second against 326,000, on a quieter host.
-2. A wait for an input still makes about 15 objects on two leaders. With 6 nodes, half of all inputs take that path, which probably bounds the load of 40 million facts.
+1. A shard's leader is one thread, so 9 shards may bound the peak before the cores do. One run with 18 shards gave 399,000 commits a second, and two with 9 gave 326,000 and 398,000, so that is unproven.
+2. A wait for an input still makes many objects on two leaders. With 6 nodes, half of all inputs take that path, which probably bounds the load of 40 million facts.
 3. A snapshot rewrites about one record for each commit. A longer interval trades that for disk space and restart time.
 4. A log entry is copied four times between the leader's buffer and a follower's table, which is 15% of the allocated bytes.
-5. Each replica inserts about 12 postings at a first commit, a fifth of the shard threads' time during a load.
+5. Each replica inserts the postings of a first commit, a fifth of the shard threads' time during a load.

@@ -71,3 +71,4 @@ can be set through `FACTD_JAVA_OPTIONS`.
 With the repair state off the heap, garbage still filled those 3 GiB. With `SoftMaxHeapSize=1g`, a node of `fulwood-small.json --peak` had 2.1-2.2 GB
 resident instead of 4.3, and commits were no slower (398,000 a second against 326,000; one run each, the second on a busier host). A fixed 1 GiB would make the
 collector run without pause beside large values, which are on the heap. So the target follows the live heap, between 1 GiB and the former value.
+Over whole runs, which end with a storm of writes, three nodes then had 8.6, 8.9 and 11.5 GB instead of 14.3. Young collections took 2.5 µs for each commit; two earlier runs had 1.0 and 2.8.
