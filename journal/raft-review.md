@@ -60,3 +60,6 @@ With the first fix, seeds 0 to 11,499 had no violation of safety, and no stall b
 That wait is intended, so the test follows the status and passes `--trust-disk`.
 
 A wrong guess: the first version demoted two of five voters, and then lost two disks. The product never lets a quorum shrink below a majority of the replica count, so that stall was the test's fault.
+
+The review and 1,500 seeds with about 250 takeovers missed a flaw of the takeover that gave one term two leaders. The [simulation found it](takeover.md#model-check). This test checks only
+leaders that have committed, and it makes no schedule aim at a pending grant.
