@@ -11,7 +11,7 @@ intermediate builds, soon after each change. [The review of the Raft core](raft-
 | The engine | 10 runs, 180 rounds, of one writer against an exact recomputation of 5,000 to 40,000 facts. They had failures, cycles, undefined inputs, redefinitions and waits, and kills, wipes, pauses, partitions and splits during the repairs. One had heaps of 160 MB. | Every value, status, notice and listing of dependents was right. No wait ended early. |
 | Rollouts | Six of those runs, with the version of each fact computed from its bucket | Right. The counts of a rollout drift after a pause of a node. |
 | The upgrade from 0.5.0 | Five nodes killed in a storm, with FAILED and blocked facts; three nodes and their backup; one node; a grown node | All opened whole. |
-| Time to live | About 600 records, renewed at their deadlines, while root leaders failed | None expired early, and none was seen over 1 s late. |
+| Time to live | About 320 records, most of them renewed at their deadlines, while root leaders failed | None expired early, and none was seen over 1 s late. |
 | The age of a stale value | 1,186 answers, through a lost disk and a restart of all nodes | Never too low |
 | The Kafka sink | Two instances and 22,100 records, with pauses and kills of sinks, the broker and nodes | In order, with no repeat. No resynchronization happened. |
 | The PostgreSQL source | 40,000 rows, with staged transactions, `TRUNCATE`, prepared transactions, key changes and TOAST values, and kills of all parts | None of 981 commits had part of a transaction. |
