@@ -2,26 +2,19 @@ package dev.factd.raft;
 
 import dev.factd.consensus.replica.Replica;
 import dev.factd.transport.PeerListener;
-import dev.factd.transport.RouteTable;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Tracks the liveness of each peer once for all groups, so idle groups need few heartbeats.
  * Thread-safe.
  */
-final class PeerMonitor implements PeerListener, AutoCloseable {
+final class PeerMonitor implements PeerListener {
   private final HostContext context;
   private final Consumer<Consumer<Replica>> broadcaster;
   private final Set<Integer> watchedIds = ConcurrentHashMap.newKeySet();
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("peer-monitor").factory());
 
   // Guarded by this.
   private final Set<Integer> endedIds = new HashSet<>();
@@ -31,9 +24,6 @@ final class PeerMonitor implements PeerListener, AutoCloseable {
   PeerMonitor(HostContext context, Consumer<Consumer<Replica>> broadcaster) {
     this.context = context;
     this.broadcaster = broadcaster;
-    var _ =
-        timer.scheduleWithFixedDelay(
-            this::checkPeers, 0, RouteTable.TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   void watchPeer(int nodeId) {
@@ -45,6 +35,11 @@ final class PeerMonitor implements PeerListener, AutoCloseable {
   /** Call it on the loop of {@code replica}, which may have missed earlier reports. */
   synchronized void reportDownPeers(Replica replica) {
     downIds.forEach(replica::onPeerDown);
+  }
+
+  /** Returns whether the loop of every replica has the report that {@code nodeId} is down. */
+  synchronized boolean isPeerDown(int nodeId) {
+    return downIds.contains(nodeId);
   }
 
   @Override
@@ -65,7 +60,8 @@ final class PeerMonitor implements PeerListener, AutoCloseable {
     updatePeer(nodeId, true);
   }
 
-  private synchronized void checkPeers() {
+  @Override
+  public synchronized void onTick() {
     watchedIds.removeIf(context.isNodeIgnored::test);
     for (int nodeId : watchedIds) {
       boolean isSilent = context.transport.isSilent(nodeId);
@@ -83,10 +79,5 @@ final class PeerMonitor implements PeerListener, AutoCloseable {
     } else if (!isDown && downIds.remove(nodeId)) {
       broadcaster.accept(replica -> replica.onPeerUp(nodeId));
     }
-  }
-
-  @Override
-  public void close() {
-    timer.shutdown();
   }
 }

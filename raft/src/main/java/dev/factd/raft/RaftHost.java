@@ -48,8 +48,9 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
           new Membership(new Members(List.of(), List.of()), List.of()),
           Set.of());
 
+  final PeerMonitor peers;
+
   private final HostContext context;
-  private final PeerMonitor peers;
   private final Function<Executor, ReplicaLoop> loopAdapter;
   private final Path dataDirectory;
   private final RecoveryOverride startOverride;
@@ -221,7 +222,6 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
   /** Stops all replicas and waits for that. Their loops must run until it returns. */
   @Override
   public void close() {
-    peers.close();
     synchronized (this) {
       isClosed = true;
       deletion.join();

@@ -259,6 +259,8 @@ class ReplicationTest {
       cluster.waitForConvergence();
       cluster.isolateNode(2);
       await().until(() -> cluster.getNode(0).node().transport.isSilent(2));
+      // The transport reports the silence to the replicas from another thread.
+      await().until(() -> cluster.getNode(0).node().consensus.peers.isPeerDown(2));
 
       cluster.getNode(0).group().transferLeadership(List.of(2));
 

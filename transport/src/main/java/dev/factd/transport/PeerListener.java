@@ -13,4 +13,7 @@ public interface PeerListener {
    * after each {@link #onPeerDisconnected}.
    */
   default void onPeerRefused(int nodeId) {}
+
+  /** The route table has ticked, so {@link PeerTransport#isSilent} may have new results. */
+  default void onTick() {}
 }

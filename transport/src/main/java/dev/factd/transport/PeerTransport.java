@@ -111,7 +111,13 @@ public final class PeerTransport implements Closeable {
     var _ =
         context
             .ioLoops()
-            .scheduleWithFixedDelay(router::tick, 0, RouteTable.TICK_MILLIS, TimeUnit.MILLISECONDS);
+            .scheduleWithFixedDelay(
+                this::runTick, 0, RouteTable.TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void runTick() {
+    router.tick();
+    context.barrierLoop().execute(() -> context.listeners().forEach(PeerListener::onTick));
   }
 
   /** Starts to accept connections. Blocks until the port is bound. */
