@@ -2,7 +2,7 @@
 
 ## Problem
 
-With 400 workers of one slot and 200 clients, almost no message holds a batch. `experiments/fleet/measure_cpu.py` profiled a twentieth
+With 400 workers of one slot and 200 clients, almost no message holds a batch. `experiments/event-loops/measure.py` profiled a twentieth
 of that fleet (`small-fleet.json`) on release 0.5.0, on 4 cores of a shared machine. A lookup cost 137 µs and two context switches on the
 client's I/O thread, a third of that in the selector. On the servers' I/O threads, reading the headers of probes and polls took 9%.
 

@@ -7,7 +7,7 @@ written once, in order, and deleted from the front, so an LSM tree seemed to do 
 
 ## Options
 
-`experiments/raft/LogStoreBenchmark.java`: one entry for each sync, random payloads, 64 to 128 MiB
+`experiments/raft/LogStoreBenchmark.java` of release 0.5.0: one entry for each sync, random payloads, 64 to 128 MiB
 retained, 4 s a run, three alternating runs, on one ext4 virtual disk shared with other work.
 
 | One log, 1 KB entries | p50 ms | p99 ms | CPU µs per entry |
