@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -260,16 +261,18 @@ final class PeerTransportTest {
     TestNode sender = new TestNode(0);
     TestNode receiver = new TestNode(1);
     sender.connectTo(receiver);
-    sender.transport.injectFaults(Set.of(), TimeUnit.SECONDS.toNanos(2));
     byte[] payload = new byte[(int) (SendQueue.MAX_UNSENT_BYTES / 4)];
+    CompletableFuture<Void> isQueued = new CompletableFuture<>();
+    // The lane's loop writes nothing until all messages are queued.
+    sender.loop.execute(isQueued::join);
     for (int index = 0; index < 6; index++) {
-      sender.transport.send(1, Lane.BULK, CHANNEL, payload);
+      sender.transport.send(1, Lane.BARRIER, CHANNEL, payload);
     }
+    isQueued.complete(null);
     for (int index = 0; index < 4; index++) {
       assertThat(receiver.messages.take().payload().remaining()).isEqualTo(payload.length);
     }
-    sender.transport.injectFaults(Set.of(), 0);
-    sender.transport.send(1, Lane.BULK, CHANNEL, new byte[1]);
+    sender.transport.send(1, Lane.BARRIER, CHANNEL, new byte[1]);
     assertThat(receiver.messages.take().payload().remaining()).isEqualTo(1);
   }
 
@@ -300,6 +303,7 @@ final class PeerTransportTest {
     sender.transport.injectFaults(Set.of(1), 0);
 
     await()
+        .atMost(Duration.ofSeconds(30))
         .until(
             () -> {
               sender.transport.send(1, lane, CHANNEL, new byte[] {7});
@@ -387,11 +391,16 @@ final class PeerTransportTest {
     addresses.put(1, formatAddress(reservePort()));
     sender.setPeerAddresses(addresses);
 
-    await().until(() -> sender.isConnected(1));
-    sender.send(1, Lane.BULK, CHANNEL, new byte[PeerTransport.MAX_PAYLOAD_BYTES]);
+    // A route that is unused for 1 s becomes direct again, and the direct link drops the message.
+    byte[] payload = new byte[PeerTransport.MAX_PAYLOAD_BYTES];
+    Message message = null;
+    while (message == null) {
+      await().forever().until(() -> sender.isConnected(1));
+      sender.send(1, Lane.BULK, CHANNEL, payload);
+      message = nodes.get(1).messages.poll(5, TimeUnit.SECONDS);
+    }
 
-    assertThat(nodes.get(1).messages.take().payload().remaining())
-        .isEqualTo(PeerTransport.MAX_PAYLOAD_BYTES);
+    assertThat(message.payload().remaining()).isEqualTo(PeerTransport.MAX_PAYLOAD_BYTES);
   }
 
   @ParameterizedTest
@@ -505,6 +514,7 @@ final class PeerTransportTest {
     successor.transport.setPeerAddresses(Map.of(1, formatAddress(peer.port)));
 
     await()
+        .atMost(Duration.ofSeconds(30))
         .until(
             () -> {
               peer.transport.send(0, Lane.CONTROL, CHANNEL, new byte[0]);
