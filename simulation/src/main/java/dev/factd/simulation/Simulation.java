@@ -34,6 +34,7 @@ public final class Simulation {
       long simulatedNanos,
       int faultCount,
       int lostWriteCount,
+      int stagedWriteCount,
       HistoryChecker.Coverage coverage) {}
 
   /** A large graph takes as long as dozens of small ones. */
@@ -43,6 +44,7 @@ public final class Simulation {
   static final long FIRST_SMALL_HEAP_SEED = 23_000;
 
   static final int SMALL_HEAP_SEED_INTERVAL = 23;
+  static final long FIRST_STAGED_WRITE_SEED = 24_000;
   private static final int MAX_SHARD_COUNT_AFTER_SPLITS = 9;
 
   private static final List<RandomGraph.Shape> SMALL_SHAPES =
@@ -104,6 +106,10 @@ public final class Simulation {
     return seed % 4 == 0;
   }
 
+  static boolean hasStagedWrites(long seed) {
+    return seed >= FIRST_STAGED_WRITE_SEED && seed % 19 < 6;
+  }
+
   private static boolean hasOverlappingFailures(long seed) {
     return seed % 17 == 5;
   }
@@ -159,6 +165,9 @@ public final class Simulation {
     ClusterChanges clusterChanges =
         new ClusterChanges(seed, graph.getShape(), cluster, transport, workload);
     clusterChanges.start();
+    if (hasStagedWrites(seed)) {
+      workload.startStagedWrites();
+    }
     FaultInjector faults = new FaultInjector(cluster);
     faults.start(/* hasDuplicateProcesses= */ seed % 7 == 0);
     Operator operator = new Operator(cluster, transport);
@@ -208,6 +217,7 @@ public final class Simulation {
         scheduler.getTimeNanos(),
         faults.getFaultCount() + tolerableFaults.getFaultCount(),
         load.getLostWriteCount(),
+        cluster.getHistory().countAppliedStages(),
         coverage);
   }
 }

@@ -42,6 +42,17 @@ class SimulationTest {
   }
 
   @Test
+  void seedsWithStagedWritesKeepEveryInvariant() {
+    assertThat(
+            LongStream.iterate(Simulation.FIRST_STAGED_WRITE_SEED + 1, seed -> seed + 1)
+                .filter(Simulation::hasStagedWrites)
+                .limit(15)
+                .map(seed -> Simulation.runSeed(seed, TraceLevel.NONE).stagedWriteCount())
+                .sum())
+        .isGreaterThan(50);
+  }
+
+  @Test
   void seedRepeatsExactly() {
     for (long seed = 1; seed <= 15; seed++) {
       assertThat(Simulation.runSeed(seed, TraceLevel.NONE))

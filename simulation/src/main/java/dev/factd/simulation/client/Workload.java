@@ -107,6 +107,11 @@ public final class Workload {
     writeLoad.startExpiringFeed(() -> isActive);
   }
 
+  /** Adds staged writes to the started load. */
+  public void startStagedWrites() {
+    writeLoad.startStagedWrites(() -> isActive);
+  }
+
   public void pauseRollout(String function) {
     RolloutChange.Builder pause =
         RolloutChange.newBuilder()

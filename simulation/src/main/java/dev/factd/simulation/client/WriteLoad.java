@@ -87,6 +87,10 @@ final class WriteLoad {
     }
   }
 
+  void startStagedWrites(BooleanSupplier isActive) {
+    scheduler.repeatWhile(isActive, drawIntervalNanos(50, 500), () -> writeStaged(isActive));
+  }
+
   /** Starts a feed that renews a record, sometimes too late. */
   void startExpiringFeed(BooleanSupplier isActive) {
     Writer writer = new Writer(cluster, transport);
@@ -168,6 +172,20 @@ final class WriteLoad {
     if (writer.getUnacknowledgedCount() > 0) {
       return;
     }
+    WriteRequest.Builder request = drawChanges(0.3);
+    if (scheduler.drawBoolean(0.4)) {
+      request.setMaxHoldMs(scheduler.drawElement(List.of(0, 0, 30)));
+    }
+    if (scheduler.drawBoolean(0.25)) {
+      addCondition(
+          request, isActive, () -> sendAndReadBack(new Writer(cluster, transport), request));
+    } else {
+      sendAndReadBack(writer, request);
+    }
+  }
+
+  /** After each change, another one follows with {@code continuationProbability}. */
+  private WriteRequest.Builder drawChanges(double continuationProbability) {
     WriteRequest.Builder request = WriteRequest.newBuilder();
     Set<String> keys = new HashSet<>();
     do {
@@ -178,18 +196,26 @@ final class WriteLoad {
                 ? Change.newBuilder().setDeleteEvidence(key).build()
                 : Writer.createPut(key, drawValue()));
       }
-    } while (scheduler.drawBoolean(0.3));
-    if (scheduler.drawBoolean(0.4)) {
-      request.setMaxHoldMs(scheduler.drawElement(List.of(0, 0, 30)));
-    }
-    if (scheduler.drawBoolean(0.25)) {
-      compareAndSet(request, isActive);
+    } while (scheduler.drawBoolean(continuationProbability));
+    return request;
+  }
+
+  private void writeStaged(BooleanSupplier isActive) {
+    WriteRequest.Builder request = drawChanges(0.7);
+    Runnable sender =
+        () ->
+            new StagedWriter(scheduler, new Writer(cluster, transport), isActive, request.build())
+                .sendFromPart(0, response -> acknowledgeWrite(request, response, true));
+    if (scheduler.drawBoolean(0.3)) {
+      addCondition(request.setKeepsUnchangedVersions(random.nextBoolean()), isActive, sender);
     } else {
-      sendAndReadBack(writer, request);
+      sender.run();
     }
   }
 
-  private void compareAndSet(WriteRequest.Builder request, BooleanSupplier isActive) {
+  /** Reads a random record, makes its version a condition, and runs {@code sender}. */
+  private void addCondition(
+      WriteRequest.Builder request, BooleanSupplier isActive, Runnable sender) {
     GetRequest get = GetRequest.newBuilder().addKeys(graph.drawEvidenceKey()).build();
     transport.sendCall(
         cluster.drawNodeId(),
@@ -202,24 +228,26 @@ final class WriteLoad {
           EvidenceRecord record = response.getRecords(0);
           request.addConditions(
               Condition.newBuilder().setKey(record.getKey()).setVersion(record.getVersion()));
-          sendAndReadBack(new Writer(cluster, transport), request);
+          sender.run();
         });
   }
 
   /** Only a read tells the oracle which changes of an overwritten write have taken effect. */
   private void sendAndReadBack(Writer writer, WriteRequest.Builder request) {
-    GetRequest get =
-        GetRequest.newBuilder()
-            .addAllKeys(request.getChangesList().stream().map(ChangeKeys::getKey).toList())
-            .build();
     writer.sendWrite(
-        request,
-        response -> {
-          if (response.getIsOverwritten()) {
-            transport.sendCall(cluster.drawNodeId(), api -> api.getEvidence(get), _ -> {});
-          }
-          onAcknowledgement.accept(request, response);
-        });
+        request, response -> acknowledgeWrite(request, response, response.getIsOverwritten()));
+  }
+
+  private void acknowledgeWrite(
+      WriteRequest.Builder request, WriteResponse response, boolean readsBack) {
+    if (readsBack) {
+      GetRequest get =
+          GetRequest.newBuilder()
+              .addAllKeys(request.getChangesList().stream().map(ChangeKeys::getKey).toList())
+              .build();
+      transport.sendCall(cluster.drawNodeId(), api -> api.getEvidence(get), _ -> {});
+    }
+    onAcknowledgement.accept(request, response);
   }
 
   private void writeChurn(Writer writer, String key) {

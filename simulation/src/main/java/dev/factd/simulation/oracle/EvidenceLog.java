@@ -107,7 +107,12 @@ final class EvidenceLog {
       Entry entry = getEntries(key).computeIfAbsent(revision, _ -> new Entry());
       entry.writes.add(write);
       entry.change = change;
-      entry.isConditional |= write.request.getConditionsCount() > 0;
+      entry.isConditional |=
+          write.request.getConditionsList().stream()
+              .anyMatch(
+                  condition ->
+                      !write.request.getKeepsUnchangedVersions()
+                          || condition.getKey().equals(key.name()));
       long value = change.hasPut() ? Values.decodeValue(change.getPut().getValue()) : Values.ABSENT;
       if (change.hasPut() && !response.getIsOverwritten()) {
         CONDITION_IS_EVALUATED.check(
@@ -217,7 +222,9 @@ final class EvidenceLog {
   private void checkConditions(Write write) {
     WriteResponse response = Objects.requireNonNull(write.response);
     long revision = Revisions.getEntryRevision(response);
-    boolean isApplied = response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED;
+    boolean areSatisfied =
+        response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
+            || response.getOutcome() == WriteOutcome.WRITE_OUTCOME_INVALID_STAGE;
     for (int index = 0; index < write.request.getConditionsCount(); index++) {
       Condition condition = write.request.getConditions(index);
       Key key = Key.ofEvidence(condition.getKey());
@@ -227,7 +234,7 @@ final class EvidenceLog {
         versions.addAll(List.of(0L, revision));
       }
       boolean isConsistent =
-          isApplied
+          areSatisfied
               ? versions.contains(condition.getVersion())
               : index != response.getFailedIndex()
                   || !versions.equals(Set.of(condition.getVersion()));

@@ -15,6 +15,7 @@ import dev.factd.protocol.Outcome;
 import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WriteId;
+import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.runtime.Invariant;
@@ -139,6 +140,7 @@ public final class History {
 
   final Scheduler scheduler;
   final Map<WriteId, Write> writes = new LinkedHashMap<>();
+  final StageParts stageParts = new StageParts();
   final NavigableMap<Long, LoggedEntry> rootEntries = new TreeMap<>();
   final Map<String, List<Interval>> defineAttempts = new HashMap<>();
   final List<EvidenceRead> evidenceReads = new ArrayList<>();
@@ -184,6 +186,17 @@ public final class History {
   /** Returns the fact key of every lease so far, in the order of the grants. */
   public List<String> getLeasedKeys() {
     return grants.values().stream().map(grant -> grant.key).toList();
+  }
+
+  public int countAppliedStages() {
+    return (int)
+        writes.values().stream()
+            .filter(
+                write ->
+                    write.request.hasStage()
+                        && write.response != null
+                        && write.response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED)
+            .count();
   }
 
   public int countExpiries() {

@@ -114,7 +114,9 @@ public final class RecordingNode implements NodeApi {
   public CompletableFuture<WriteResponse> write(WriteRequest request, Cancellation cancellation) {
     Instant start = history.getInstant();
     History.Write write =
-        history.writes.computeIfAbsent(request.getId(), id -> new History.Write(request, start));
+        history.writes.computeIfAbsent(
+            request.getId(),
+            _ -> new History.Write(history.stageParts.expandWrite(request), start));
     write.receiverNodeIds.set(probe.getNodeId());
     return observeCall(
         request, node.write(request, cancellation), response -> recordWrite(write, response));

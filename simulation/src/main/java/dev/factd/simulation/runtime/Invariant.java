@@ -28,6 +28,8 @@ public enum Invariant {
   RULE_10_RETRY_APPLIES_ONCE,
   /** A compare-and-set is applied if and only if its condition holds. */
   CONDITION_IS_EVALUATED,
+  /** A staged write is refused if a part is missing, and only if one may be. */
+  STAGE_IS_ATOMIC,
   /** A record expires only after the time to live of its last put. */
   RECORD_EXPIRES_AFTER_TTL,
   /** A rollout moves facts only forward, up to its percentage, and never while it is paused. */
