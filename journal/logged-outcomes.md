@@ -50,4 +50,13 @@ The next step is to inherit from the logged outcome in a local replica, as a val
 
 A fact that asked for an undefined input names only that input. Once it is defined and reads a written key, a wait for that write ended before the
 fact had run again. An older test hid this behind a grace period of 100 ms. Such a fact now counts like one with an unlogged run: every wait covers it until it is VALID, FAILED or blocked again.
-A wait can still end in the moment before the reader's leader hears of the definition.
+
+That left the moment before the reader's leader hears of the definition. The cause is more general: a blocked input can continue without a revision, also through a retry
+or a worker's arrival, and a wait had already dropped its readers as independent. The fix has two parts:
+
+- Each shard reports, for every shard in which it has a blocked input, through which fact version it has heard of the commits there. Only facts of unknown dependence did so before.
+- A reader whose input continues is recorded in `UnblockedFacts`. A wait that began after that reader became stale collects its candidates again, which also raises the version that the next level of readers must reach.
+
+The first version still failed one test. A task had become a row while the input's commit was on its way, so that commit found no request, and a version overtook the report of the new watch. An update now also applies to a watch.
+Treating every blocked fact as a candidate would be simpler, but each unrelated wait would then read all their records. Counting every unblocking, whatever the reader's age, would let a stream of them keep a wait from ending.
+A listing is unchanged: it reports what the runs have read so far.

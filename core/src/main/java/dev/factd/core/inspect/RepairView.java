@@ -54,10 +54,13 @@ public interface RepairView {
   int getRepairCount();
 
   /**
-   * If the fact's task waits for an input, returns that input's shard with the fact version through
-   * which the task reflects its commits, and requests a newer one. The map is otherwise empty.
+   * Returns each shard that has a blocked input, with the fact version through which the readers
+   * reflect its commits, and requests newer versions.
    */
-  Map<Integer, Long> pollInputVersions(long factHash);
+  Map<Integer, Long> pollInputVersions();
+
+  /** Returns a number that changes when a fact that was stale at {@code nanos} is unblocked. */
+  long findLastUnblocking(long nanos);
 
   /** Returns a copy of the hashes of all facts that have a repair, in any order. */
   LongArrayList copyRepairHashes();

@@ -16,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,6 +57,7 @@ final class WriteProgress {
   private final LeaderLog log;
   private final RepairView repairs;
   private final long revision;
+  private final long startNanos;
   private final WrittenKeys keys;
   private final LongArrayList unvisitedKeyHashes = new LongArrayList();
   private final IntOpenHashSet visitedTags = new IntOpenHashSet();
@@ -73,6 +73,8 @@ final class WriteProgress {
   private boolean hasScanReservation;
   private boolean isPassUnfinished;
   private boolean hasCandidates;
+  // What findLastUnblocking returned before the candidates were collected.
+  private long lastUnblocking;
   private boolean hasManyDependents;
   // The number of candidates that were last dropped.
   private long droppedCount;
@@ -95,11 +97,6 @@ final class WriteProgress {
     int failedCount;
     // Facts that may be dependents, and are FAILED or blocked. They count once they move on.
     int undeterminedCount;
-    final Map<Integer, Long> inputVersions = new HashMap<>();
-
-    void addInputVersions(Map<Integer, Long> versions) {
-      versions.forEach((shard, version) -> inputVersions.merge(shard, version, Math::min));
-    }
 
     /** Every pass reads the record of an undetermined fact, which costs about 20 probes. */
     long estimateCost() {
@@ -126,6 +123,7 @@ final class WriteProgress {
     this.log = log;
     this.repairs = repairs;
     revision = query.getRevision();
+    startNanos = loop.getNanoTime();
     keys = new WrittenKeys(query, evidence, store.getSegments(), repairs);
   }
 
@@ -199,6 +197,7 @@ final class WriteProgress {
       return;
     }
     hasCandidates = true;
+    lastUnblocking = repairs.findLastUnblocking(startNanos);
     boolean usesIndex = keys.areIndexed() && !repairs.hasUnloggedRuns() && !hasManyDependents;
     if (!usesIndex && repairs.getRepairCount() > MAX_COPIED_COUNT) {
       scanCursor = 0;
@@ -277,7 +276,6 @@ final class WriteProgress {
       }
     } else if (dependence == Dependence.UNKNOWN && repair.isSettled()) {
       pass.undeterminedCount++;
-      pass.addInputVersions(repairs.pollInputVersions(hash));
     }
   }
 
@@ -302,6 +300,13 @@ final class WriteProgress {
   }
 
   private void finishPass() {
+    if (pass.getStaleCount() == 0 && lastUnblocking != repairs.findLastUnblocking(startNanos)) {
+      // That fact may be a dependent now, and its own readers must learn of its commit.
+      dropCandidates();
+      progress = null;
+      runCallbacks(SCANNING);
+      return;
+    }
     clearPassState();
     RepairProgress next =
         RepairProgress.newBuilder()
@@ -319,7 +324,7 @@ final class WriteProgress {
     }
     progress = next;
     undeterminedCount = pass.undeterminedCount;
-    inputVersions = pass.inputVersions;
+    inputVersions = pass.getStaleCount() == 0 ? repairs.pollInputVersions() : Map.of();
     runCallbacks(createReply(next));
   }
 

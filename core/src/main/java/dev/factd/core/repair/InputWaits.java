@@ -1,6 +1,7 @@
 package dev.factd.core.repair;
 
 import com.google.common.collect.Iterables;
+import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderLog;
@@ -179,6 +180,7 @@ final class InputWaits {
     // An earlier listener of the same input may have ended the wait.
     if (task.inputWait != null) {
       changedBatches.add(task);
+      tasks.recordUnblockingUnlessStale(task);
       task.isWaitUnsettled = true;
     }
   }
@@ -186,8 +188,12 @@ final class InputWaits {
   /** The first missing input is blocked. A batch read is merged again only at a tick. */
   private void mergeInputs(Task task, Attempt attempt, InputWait wait) {
     if (!wait.hasBatchListener()) {
+      Closure previousReads = attempt.hasMergedInputs ? task.reads : null;
       if (!merger.mergeInputs(task, attempt, wait)) {
         recordBatchChange(task);
+      }
+      if (previousReads != null) {
+        tasks.recordInheritedReads(task, previousReads);
       }
       if (attempt.requestedInputs.size() > 1) {
         wait.setBatchListener(() -> recordBatchChange(task));
@@ -216,6 +222,9 @@ final class InputWaits {
         if (log.isFull()) {
           scheduleRecheck(task, FULL_LOG_RECHECK_NANOS);
         }
+      } else if (attempt.hasMergedInputs
+          && (blocker == null || blocker.getStatus() == InputStatus.INPUT_STATUS_PENDING)) {
+        tasks.recordUnblockingUnlessStale(task);
       }
       isConfirmed = inheritCause(task, attempt, blocker);
       if (attempt.failure != null || attempt.undefinedFactHash != 0) {

@@ -57,8 +57,9 @@ final class ParkedFacts {
       if (!watches.isInputFailed(rows.getFirstEdge(row))) {
         backlog.setFlags(row, rows.getFlags(row) & ~StatusRows.FAILED);
       }
-      if (rows.hasFlag(row, StatusRows.INPUT_UNDEFINED)) {
+      if (rows.hasFlag(row, StatusRows.INPUT_BLOCKED) && !waitsForHint(row)) {
         backlog.setFlags(row, rows.getFlags(row) | StatusRows.UNLOGGED_RUNS);
+        tasks.getUnblockedFacts().recordReader(rows.getStaleNanos(row));
       }
       backlog.queueRow(
           row, RowList.Rank.createCoarse(backlog.getKey(row).rank().cause(), true, false));
@@ -100,6 +101,8 @@ final class ParkedFacts {
   Task resumeFact(int row, FactRecord record) {
     Task task = loader.loadTask(row, record);
     if (task.attempt != null && task.attempt.isRestored) {
+      // The input may continue before the task has requested it again.
+      tasks.recordUnblocking(task);
       List<InputRef> facts = new ArrayList<>(task.attempt.requestedInputs);
       facts.removeIf(input -> !input.isFact());
       waits.startWait(task, facts, false);

@@ -103,18 +103,13 @@ public final class RepairDescriber {
   }
 
   /** See {@link RepairView#pollInputVersions}. */
-  public Map<Integer, Long> pollInputVersions(long factHash) {
-    Task task = tasks.get(factHash);
-    int row = parkedFacts.findParkedRow(factHash);
-    int shard;
-    if (task != null && task.inputWait != null) {
-      shard = task.inputWait.getBlocker().getShard();
-    } else if (row != RowTable.NO_ROW) {
-      shard = parkedFacts.getInputShard(row);
-    } else {
-      return Map.of();
-    }
-    return Map.of(shard, subscriber.pollPublishedVersion(shard));
+  public Map<Integer, Long> pollInputVersions() {
+    return subscriber.pollPublishedVersions();
+  }
+
+  /** See {@link RepairView#findLastUnblocking}. */
+  public long findLastUnblocking(long nanos) {
+    return tasks.getUnblockedFacts().findLastEvent(nanos);
   }
 
   private FactRecord getRecord(int row) {

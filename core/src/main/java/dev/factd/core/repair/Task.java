@@ -91,7 +91,7 @@ final class Task implements Repair {
 
   /**
    * The fact has no value, and only a run can show what it reads: it may have had one without an
-   * outcome under an earlier leader, or an input that it lacked has been defined.
+   * outcome under an earlier leader, or a blocked input has continued.
    */
   boolean mayHaveUnloggedRuns;
 

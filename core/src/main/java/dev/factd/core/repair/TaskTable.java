@@ -67,6 +67,7 @@ final class TaskTable {
   private final Listener listener;
   private final TaskTimers timers;
   private final HintCache hintCache;
+  private final UnblockedFacts unblockedFacts;
   private final FailureMessages failureMessages;
   // Oldest first.
   private final Long2ObjectLinkedOpenHashMap<Task> tasks = new Long2ObjectLinkedOpenHashMap<>();
@@ -98,6 +99,7 @@ final class TaskTable {
     this.tracker = tracker;
     this.outcomes = outcomes;
     this.listener = listener;
+    this.unblockedFacts = new UnblockedFacts(term.loop().getNanoTime());
     this.timers = new TaskTimers(term.loop());
     this.failureMessages = new FailureMessages(admission.getBudgets());
     this.hintCache = new HintCache(admission.getBudgets()::getMaxHintBytes);
@@ -423,6 +425,7 @@ final class TaskTable {
   void endRestoredWait(Task task, Attempt attempt) {
     attempt.isRestored = false;
     attempt.cycleFailure = null;
+    recordUnblockingUnlessStale(task);
     setUndefinedFact(task, attempt, 0);
     setFailure(task, null);
   }
@@ -449,14 +452,41 @@ final class TaskTable {
    */
   void setUndefinedFact(Task task, Attempt attempt, long undefinedFactHash) {
     if (attempt.undefinedFactHash != undefinedFactHash) {
-      // A first definition has no revision, and the new fact may read any key.
-      task.mayHaveUnloggedRuns |= undefinedFactHash == 0;
+      if (undefinedFactHash == 0) {
+        // A first definition has no revision, so a change of the reads does not explain it.
+        recordUnblocking(task);
+      }
       attempt.undefinedFactHash = undefinedFactHash;
       if (undefinedFactHash != 0) {
         withdrawValue(task, attempt);
       }
       listener.onStatusChange(task.hash);
     }
+  }
+
+  /** A blocked input of the task has continued, and may read any key. */
+  void recordUnblocking(Task task) {
+    task.mayHaveUnloggedRuns = true;
+    unblockedFacts.recordReader(task.createdNanos);
+  }
+
+  /** After a change of its reads, the task is like any other stale fact. */
+  void recordUnblockingUnlessStale(Task task) {
+    if (term.store().getSegments().isCurrent(task.reads)) {
+      recordUnblocking(task);
+    }
+  }
+
+  /** A retry of a blocked input may read further keys, although no write has made it stale. */
+  void recordInheritedReads(Task task, Closure previousReads) {
+    if (!task.reads.toByteString().equals(previousReads.toByteString())
+        && term.store().getSegments().isCurrent(previousReads)) {
+      unblockedFacts.recordReader(task.createdNanos);
+    }
+  }
+
+  UnblockedFacts getUnblockedFacts() {
+    return unblockedFacts;
   }
 
   private void withdrawValue(Task task, Attempt attempt) {

@@ -167,7 +167,8 @@ final class TaskWindow {
           };
     } else if (task.isWaitUnsettled) {
       // No change of the input's fingerprint would end this state.
-      row = addRow(task, flags, State.BACKOFF, now + MAX_IDLE_NANOS);
+      tasks.recordUnblocking(task);
+      row = addRow(task, flags | StatusRows.UNLOGGED_RUNS, State.BACKOFF, now + MAX_IDLE_NANOS);
     } else {
       row = parkTask(task, task.inputWait, flags);
     }

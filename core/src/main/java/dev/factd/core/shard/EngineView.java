@@ -89,8 +89,13 @@ final class EngineView implements RepairEngine, RepairView {
   }
 
   @Override
-  public Map<Integer, Long> pollInputVersions(long factHash) {
-    return leader.repairs.getDescriber().pollInputVersions(factHash);
+  public Map<Integer, Long> pollInputVersions() {
+    return leader.repairs.getDescriber().pollInputVersions();
+  }
+
+  @Override
+  public long findLastUnblocking(long nanos) {
+    return leader.repairs.getDescriber().findLastUnblocking(nanos);
   }
 
   @Override

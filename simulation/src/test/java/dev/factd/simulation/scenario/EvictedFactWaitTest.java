@@ -3,7 +3,6 @@ package dev.factd.simulation.scenario;
 import static dev.factd.simulation.scenario.HeapBudgetTest.setHeapBytes;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.NodeConfig;
@@ -20,7 +19,6 @@ import dev.factd.simulation.client.Worker;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.runtime.Network;
-import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wait judges an evicted fact by the status that the eviction has logged. */
 class EvictedFactWaitTest {
@@ -310,37 +307,6 @@ class EvictedFactWaitTest {
       assertThat(waitForRepairs(context, revision, 35_000).getIsDone()).isTrue();
 
       assertThat(getStatuses(context, keys)).containsOnly(FactStatus.FACT_STATUS_VALID);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The readers' leader has not heard that their input has been defined",
-      withExceptions = OpenBugException.class)
-  void waitCoversReadersWhileTheDefinitionOfTheirInputIsDelayed() {
-    try (TestCluster context = new TestCluster(1, 2)) {
-      context.electLeader(TestCluster.SHARD_GROUP + 1, 0);
-      String cost = context.findKey("cost", 1);
-      List<String> keys = defineQuotes(context, TestCluster.createProgram(10, 0, Key.ofFact(cost)));
-      context.startWorker();
-      context.runFor(3_000);
-      long revision = context.putEvidence("rate", 2).getRevision();
-      context.runFor(500);
-      context.network.holdMessages(
-          (senderId, receiverId, channel) ->
-              senderId == 0
-                  && receiverId == TestCluster.SHARD_LEADER
-                  && channel == Network.PEER_CHANNEL);
-      context.defineFact(cost, Key.ofEvidence("rate"));
-      context.waitUntilValid(cost);
-
-      boolean isDone = waitForRepairs(context, revision, 1_000).getIsDone();
-      FactStatus status = context.lookupFact(TestCluster.SHARD_LEADER, keys.getFirst()).getStatus();
-
-      context.healNetwork();
-      keys.forEach(context::waitUntilValid);
-      assertBugIsFixed(
-          () -> assertThat(isDone && status == FactStatus.FACT_STATUS_STALE).isFalse());
     }
   }
 

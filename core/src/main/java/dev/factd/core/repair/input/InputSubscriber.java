@@ -1,5 +1,6 @@
 package dev.factd.core.repair.input;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.Dictionary;
@@ -19,6 +20,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +49,6 @@ public final class InputSubscriber {
     final Map<InputRef, RequestedInput> inputs =
         new Object2ObjectLinkedOpenCustomHashMap<>(InputRef.KEY_EQUALITY);
     boolean hasRepliedSinceCheck;
-    boolean needsVersion;
     long publishedVersion;
 
     Source(ShardChannels.Channel channel) {
@@ -161,13 +162,22 @@ public final class InputSubscriber {
   }
 
   /**
-   * Returns the fact version through which the statuses of the inputs reflect the commits of {@code
-   * shard}, and requests a newer one.
+   * Returns each shard that may have a blocked input, with the fact version through which the
+   * readers of its inputs reflect its commits, and requests newer versions.
    */
-  public long pollPublishedVersion(int shard) {
-    Source source = getSource(shard);
-    source.needsVersion = true;
-    return source.publishedVersion;
+  public Map<Integer, Long> pollPublishedVersions() {
+    Map<Integer, Long> versions = new HashMap<>();
+    for (Source source : sources.values()) {
+      if (watches.hasChanges()) {
+        versions.put(source.channel.shard, 0L);
+      } else if (watches.hasWatches(source.channel.shard)
+          || Iterables.any(
+              source.inputs.values(), input -> input.isBlocked() || input.needsStatus)) {
+        versions.put(source.channel.shard, source.publishedVersion);
+        source.channel.getBuilder(0).setNeedsVersion(true);
+      }
+    }
+    return versions;
   }
 
   private Source getSource(int shard) {
@@ -219,11 +229,13 @@ public final class InputSubscriber {
       watches.recordChange(watch.getFactHash(), watch.getFingerprint());
     }
     for (InputUpdate update : message.getUpdatesList()) {
-      RequestedInput input =
-          source.inputs.get(InputRef.of(KeyHash.FACT, update.getKey().toByteArray()));
+      InputRef ref = InputRef.of(KeyHash.FACT, update.getKey().toByteArray());
+      RequestedInput input = source.inputs.get(ref);
       if (input != null) {
         applyUpdate(source, input, update, message);
       }
+      // A watch may have replaced the request, and its own report may follow a published version.
+      watches.recordUpdate(ref.getHash(), update);
     }
   }
 
@@ -332,10 +344,6 @@ public final class InputSubscriber {
         source.channel.getBuilder(0).setIsPing(true);
       }
       source.hasRepliedSinceCheck = false;
-      if (source.needsVersion) {
-        source.needsVersion = false;
-        source.channel.getBuilder(0).setNeedsVersion(true);
-      }
     }
   }
 }

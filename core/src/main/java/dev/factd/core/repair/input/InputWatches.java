@@ -4,6 +4,7 @@ import static dev.factd.core.table.RowTable.NO_ROW;
 
 import dev.factd.core.table.LongTable;
 import dev.factd.core.table.RowTable;
+import dev.factd.core.wire.InputUpdate;
 import dev.factd.core.wire.InputWatch;
 import dev.factd.core.wire.ShardMessage;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -118,8 +119,25 @@ public final class InputWatches {
     return InputFingerprints.isFailed(rows.getLong(rows.getInt(edge, WATCH), FINGERPRINT));
   }
 
+  /** Whether some readers of a changed input may still be parked. */
+  boolean hasChanges() {
+    return !changedWatches.isEmpty();
+  }
+
   boolean hasWatches(int shard) {
     return countsByShard.get(shard) > 0;
+  }
+
+  /** Applies the reply to a request. A commit, or a part of one, has no fingerprint. */
+  void recordUpdate(long inputHash, InputUpdate update) {
+    int watch = (int) watchesByHash.get(inputHash);
+    long fingerprint =
+        update.getFingerprint() == InputFingerprints.NONE
+            ? update.getStatusValue()
+            : update.getFingerprint();
+    if (watch != NO_ROW && rows.getLong(watch, FINGERPRINT) != fingerprint) {
+      recordChange(inputHash, fingerprint);
+    }
   }
 
   void recordChange(long inputHash, long fingerprint) {
