@@ -291,6 +291,49 @@ class PostgresSourceTest {
     }
   }
 
+  /** Each statement changes the text of a value, but no row and no column. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          @_label      | 'old'     | ALTER TYPE @_label RENAME VALUE 'old' TO 'new'
+          @_domain[]   | '{old}'   | ALTER TYPE @_label RENAME VALUE 'old' TO 'new'
+          @_multirange | '{[old,)}' | ALTER TYPE @_label RENAME VALUE 'old' TO 'new'
+          @_pair       | '(old,1)' | ALTER TYPE @_label RENAME VALUE 'old' TO 'new'
+          @_pair       | '(old,1)' | ALTER TYPE @_pair ADD ATTRIBUTE other int
+          @_pair       | '(old,1)' | ALTER TYPE @_pair DROP ATTRIBUTE size
+          """)
+  void changeOfATypeCausesASnapshot(String type, String value, String sql) throws Exception {
+    executeSql(
+        """
+        CREATE TYPE @_label AS ENUM ('old'); CREATE DOMAIN @_domain AS @_label;
+        CREATE TYPE @_range AS RANGE (subtype = @_label); CREATE TYPE @_pair AS (label @_label, size int);
+        CREATE TABLE @ (id int PRIMARY KEY, amount %s); INSERT INTO @ VALUES (1, %s)
+        """
+            .formatted(type, value));
+    try (var _ = startSource(AMOUNT_TABLE)) {
+      executeAndWait(sql);
+
+      assertEvidence("SELECT id, amount FROM @");
+    }
+  }
+
+  @Test
+  void labelOfAKeyThatWasRenamedTwiceDuringAStopLeavesNoOtherRecord() throws Exception {
+    executeSql(
+        "CREATE TYPE @_label AS ENUM ('old'); CREATE TABLE @ (id @_label PRIMARY KEY, amount int)");
+    startSource(AMOUNT_TABLE).close();
+    executeSql("ALTER TYPE @_label RENAME VALUE 'old' TO 'new'");
+    executeSql("INSERT INTO @ VALUES ('new', 1)");
+    executeSql("ALTER TYPE @_label RENAME VALUE 'new' TO 'old'");
+
+    try (var _ = startSource(AMOUNT_TABLE)) {
+      assertThat(readEvidence()).isEqualTo(Map.of("old", "1"));
+    }
+  }
+
   @Test
   void alterThatCommitsDuringACatalogQueryDoesNotStopTheSource() throws Exception {
     createAmounts(2);
@@ -404,6 +447,7 @@ class PostgresSourceTest {
           CREATE TABLE @ (id int NOT NULL, amount int)            | may have the same key
           CREATE TABLE @ (id int UNIQUE, amount int)              | must be NOT NULL
           CREATE TABLE @ (id int NOT NULL UNIQUE, amount int)     | REPLICA IDENTITY FULL
+          CREATE TABLE @ (id int PRIMARY KEY, amount regclass[])  | a type such as regclass
           CREATE UNLOGGED TABLE @ (id int PRIMARY KEY, amount int) | is unlogged
           CREATE TABLE @ (id int PRIMARY KEY, amount int GENERATED ALWAYS AS (id) STORED) | is generated
           CREATE TABLE @ (id int PRIMARY KEY, amount int); CREATE PUBLICATION factd_@ FOR TABLE @ WHERE (id > 0) | omits rows

@@ -27,6 +27,31 @@ final class Catalog {
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE c.oid = to_regclass(?)
       """;
+  // The types in column_types, and those that their values consist of.
+  private static final String TYPES_EXPRESSION =
+      """
+      types(oid) AS (
+        SELECT oid FROM column_types
+        UNION SELECT part FROM types JOIN pg_type t USING (oid), LATERAL (
+          VALUES (t.typbasetype), (t.typelem)
+          UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+          UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts(part))
+      """;
+  // It has the xmin of each label, since the stream has the old text of one that was renamed twice.
+  private static final String TYPE_QUERY =
+      "WITH RECURSIVE column_types(oid) AS (SELECT ?::int4::oid), "
+          + TYPES_EXPRESSION
+          + """
+          SELECT concat(
+              ARRAY(SELECT concat(e.oid, ' ', e.xmin) FROM types JOIN pg_enum e ON enumtypid = types.oid
+                    ORDER BY e.oid),
+              ARRAY(SELECT concat(attrelid, ' ', a.xmin) FROM types JOIN pg_type USING (oid)
+                      JOIN pg_attribute a ON attrelid = typrelid AND attnum > 0
+                    ORDER BY attrelid, attnum)),
+            EXISTS (
+              SELECT FROM types JOIN pg_type USING (oid)
+              WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^(reg|aclitem)')
+          """;
   private static final String COLUMN_QUERY =
       """
       SELECT m.name, a.attnum, a.atttypid::int4, coalesce(nullif(t.typbasetype, 0), t.oid)::int4,
@@ -78,9 +103,17 @@ final class Catalog {
       WITH RECURSIVE tree(oid) AS (
         SELECT to_regclass(name)::oid FROM unnest(?::text[]) name
         UNION SELECT inhrelid FROM pg_inherits, tree WHERE inhparent = tree.oid),
-      mapped(oids) AS (SELECT ARRAY(SELECT oid FROM tree)),
+      column_types(oid) AS (
+        -- Lower oids are built in.
+        SELECT atttypid FROM pg_attribute
+        WHERE attrelid = ANY (ARRAY(SELECT oid FROM tree)) AND atttypid >= 16384),
+      %s,
+      mapped(oids) AS (SELECT ARRAY(
+        SELECT oid FROM tree
+        UNION SELECT typrelid FROM pg_type WHERE oid = ANY (ARRAY(SELECT oid FROM types)))),
       entries(id, created, replaced) AS (
         SELECT oid, xmin, xmax FROM pg_class, mapped WHERE oid = ANY (oids)
+        UNION ALL SELECT oid, xmin, xmax FROM pg_enum WHERE enumtypid = ANY (ARRAY(SELECT oid FROM types))
         UNION ALL SELECT attrelid, xmin, xmax FROM pg_attribute, mapped WHERE attrelid = ANY (oids)
         UNION ALL SELECT indexrelid, xmin, xmax FROM pg_index, mapped WHERE indrelid = ANY (oids)
         UNION ALL SELECT oid, xmin, xmax FROM pg_publication_rel, mapped WHERE prrelid = ANY (oids)
@@ -89,7 +122,8 @@ final class Catalog {
       SELECT md5(string_agg(id || ' ' || created, ' ' ORDER BY id, created::text)),
         bool_or(age(replaced) <= age(pg_snapshot_xmin(pg_current_snapshot())::xid))
       FROM entries
-      """;
+      """
+          .formatted(TYPES_EXPRESSION);
 
   /**
    * @param hash changes whenever the result of {@link #readTables} may
@@ -240,10 +274,32 @@ final class Catalog {
               name,
               table);
           return new SourceTable.Column(
-              name, row.getInt(2), row.getInt(3), row.getInt(4), row.getInt(5));
+              name,
+              row.getInt(2),
+              row.getInt(3),
+              row.getInt(4),
+              row.getInt(5),
+              readTypeVersion(row.getInt(3), name, table));
         },
         mapping.listColumns().toArray(String[]::new),
         table);
+  }
+
+  private String readTypeVersion(int typeOid, String column, String table) throws SQLException {
+    return database
+        .queryRows(
+            TYPE_QUERY,
+            row -> {
+              require(
+                  !row.getBoolean(2),
+                  "column \"%s\" of table %s has a type such as regclass, whose text changes when"
+                      + " another object is renamed. Map a column of type text instead",
+                  column,
+                  table);
+              return row.getString(1);
+            },
+            typeOid)
+        .getFirst();
   }
 
   private List<SourceTable.Relation> readRelations(SourceTable table) throws SQLException {

@@ -29,6 +29,7 @@ record Schema(String definitionHash, Map<Integer, Storage> storage) {
       table.mapping().key().literals().forEach(literal -> addText(hasher, literal));
       for (SourceTable.Column column : table.columns()) {
         addText(hasher, column.name());
+        addText(hasher, column.typeVersion());
         hasher.putInt(column.number()).putInt(column.typeOid()).putInt(column.typeModifier());
       }
       for (SourceTable.Relation relation : table.relations()) {

@@ -15,8 +15,17 @@ record SourceTable(
     boolean isPartitioned,
     List<Column> columns,
     List<Relation> relations) {
-  /** {@code baseTypeOid} differs from {@code typeOid} for a domain. */
-  record Column(String name, int number, int typeOid, int baseTypeOid, int typeModifier) {}
+  /**
+   * @param baseTypeOid differs from {@code typeOid} for a domain
+   * @param typeVersion changes with the enum labels and composite attributes within the type
+   */
+  record Column(
+      String name,
+      int number,
+      int typeOid,
+      int baseTypeOid,
+      int typeModifier,
+      String typeVersion) {}
 
   /**
    * A table that stores rows.

@@ -2,11 +2,13 @@ package dev.factd.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterators;
 import dev.factd.cli.common.ClientCommand;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.ShutdownAction;
 import dev.factd.cli.common.Text;
 import dev.factd.client.FactdClient;
+import dev.factd.protocol.EvidenceRecord;
 import dev.factd.raft.storage.DurableFiles;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
@@ -51,6 +53,8 @@ public final class ExportCommand extends ClientCommand {
       paramLabel = "csv|tsv|jsonl",
       description = "Default: from the extension of --output, or jsonl.")
   private @Nullable FileFormat requestedFormat;
+
+  private long expiringCount;
 
   @Override
   protected int execute(FactdClient client) throws IOException {
@@ -101,10 +105,25 @@ public final class ExportCommand extends ClientCommand {
             .orElse(FileFormat.JSONL);
     if (kind == Kind.EVIDENCE) {
       RowWriter rows = new RowWriter(output, format, Columns.EVIDENCE);
-      return copyRecords(client.scanEvidence(prefix), rows::writeEvidence);
+      long recordCount =
+          copyRecords(
+              Iterators.filter(client.scanEvidence(prefix), this::isPermanent),
+              rows::writeEvidence);
+      if (expiringCount > 0) {
+        printDiagnostic(
+            "records that were omitted because they have a time to live: "
+                + Text.formatCount(expiringCount));
+      }
+      return recordCount;
     }
     RowWriter rows = new RowWriter(output, format, Columns.DEFINITION);
     return copyRecords(client.scanDefinitions(prefix), rows::writeDefinition);
+  }
+
+  /** An import would make an expiring record permanent, and its dependents VALID without a feed. */
+  private boolean isPermanent(EvidenceRecord record) {
+    expiringCount += record.hasTtlRemainingMs() ? 1 : 0;
+    return !record.hasTtlRemainingMs();
   }
 
   private <T> long copyRecords(Iterator<T> records, RecordWriter<T> writer) throws IOException {

@@ -288,6 +288,19 @@ class CommandsTest {
   }
 
   @Test
+  void exportOmitsRecordsThatExpire() throws IOException {
+    runOk("put expiring/a 1");
+    runOk("put expiring/b 2 --ttl 1h");
+    Path file = directory.resolve("permanent.jsonl");
+
+    assertThat(runOk("export evidence --prefix expiring/ --output " + file).error())
+        .contains("they have a time to live: 1");
+
+    assertThat(Files.readAllLines(file))
+        .containsExactly("{\"key\":\"expiring/a\",\"value\":\"1\"}");
+  }
+
+  @Test
   void exportHasTheHintsOfADefinition() throws IOException {
     runOk("define h/a unregistered --evidence-hint rate --fact-hint cost");
     Path file = directory.resolve("hints.jsonl");
