@@ -40,6 +40,8 @@ class LargeFrameLossTest {
     try (TestCluster cluster = new TestCluster(directory, 3)) {
       // Node 0 is the preferred leader, and will have the longest log.
       cluster.startVoters();
+      // A voter that misses the first election may not vote until it has the leader's entries.
+      cluster.waitForConvergence();
       cluster.frameInterceptor =
           frame -> {
             if (frame.senderId() != 0 || !isLarge(frame)) {
