@@ -48,7 +48,7 @@ public final class ForcedMembersCheck {
             layout.getClusterUid());
     if (result.isClusterAlive(listRivalVoterIds(survivorIds, layout))) {
       throw new RecoveryRefusedException(
-          "--force-members would %s, but the cluster is still serving, or most of its root voters are running: %s. Start this node without the flag, or stop those nodes first"
+          "--force-members would %s, but the cluster is still serving, or most of its root voters are running: %s. Start this node without the flag, or stop those nodes first. A paused process counts as running, so kill it or block its client port"
               .formatted(
                   droppedIds.isEmpty() ? "recompute every fact" : "drop the nodes " + droppedIds,
                   result.describeRunningNodes()));

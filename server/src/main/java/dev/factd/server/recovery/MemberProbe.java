@@ -7,6 +7,7 @@ import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.health.v1.HealthCheckRequest;
@@ -16,8 +17,10 @@ import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.UnknownHostException;
 import java.util.Collection;
 import java.util.List;
@@ -27,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -49,7 +53,8 @@ public final class MemberProbe {
               .build());
 
   /**
-   * The members that have responded.
+   * The members that have responded, or that accept connections and stay silent, as a paused
+   * process does. Such a node would serve again when it resumes.
    *
    * @param readyNodes those of {@code runningNodes} that serve requests
    */
@@ -110,13 +115,34 @@ public final class MemberProbe {
         hostAddress -> {
           InetSocketAddress target =
               new InetSocketAddress(hostAddress.getHostAddress(), address.getPort());
+          AtomicBoolean isSilent = new AtomicBoolean(true);
+          CompletableFuture<Boolean> isAccepting =
+              CompletableFuture.supplyAsync(
+                  () -> acceptsConnection(target), Thread.ofVirtual()::start);
           runConcurrently(
               CREDENTIALS,
-              credentials -> checkHealth(target, credentials, headers, readinessHandler));
+              credentials -> {
+                if (checkHealth(target, credentials, headers, readinessHandler)) {
+                  isSilent.set(false);
+                }
+              });
+          if (isSilent.get() && isAccepting.join()) {
+            readinessHandler.accept(false);
+          }
         });
   }
 
-  private static void checkHealth(
+  private static boolean acceptsConnection(InetSocketAddress target) {
+    try (Socket socket = new Socket()) {
+      socket.connect(target, (int) TimeUnit.SECONDS.toMillis(TIMEOUT_SECONDS));
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Returns false after a timeout, and true after any response or a closed connection. */
+  private static boolean checkHealth(
       InetSocketAddress target,
       ChannelCredentials credentials,
       Metadata headers,
@@ -131,8 +157,9 @@ public final class MemberProbe {
               .withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS)
               .check(HealthCheckRequest.getDefaultInstance());
       readinessHandler.accept(response.getStatus() == ServingStatus.SERVING);
-    } catch (StatusRuntimeException _) {
-      // No member responds at this address with these credentials.
+      return true;
+    } catch (StatusRuntimeException e) {
+      return e.getStatus().getCode() != Status.Code.DEADLINE_EXCEEDED;
     } finally {
       channel.shutdownNow();
     }

@@ -15,6 +15,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,13 @@ final class FakeMembers implements Closeable {
   /** Returns a node whose port is reserved, and refuses connections. */
   NodeInfo createStoppedNode(int nodeId) throws IOException {
     Socket socket = resources.register(new Socket());
+    socket.bind(ANY_PORT);
+    return createNodeInfo(nodeId, socket.getLocalPort());
+  }
+
+  /** Returns a node whose kernel accepts connections that no process reads. */
+  NodeInfo createPausedNode(int nodeId) throws IOException {
+    ServerSocket socket = resources.register(new ServerSocket());
     socket.bind(ANY_PORT);
     return createNodeInfo(nodeId, socket.getLocalPort());
   }

@@ -45,6 +45,16 @@ final class MemberProbeTest {
   }
 
   @Test
+  void pausedVotersCountAsRunning() throws IOException {
+    List<NodeInfo> nodes = List.of(members.createPausedNode(1), members.createPausedNode(2));
+
+    MemberProbe.Result result = MemberProbe.probeNodes(nodes, CLUSTER_UID);
+
+    assertThat(result.readyNodes()).isEmpty();
+    assertThat(result.isClusterAlive(VOTER_IDS)).isTrue();
+  }
+
+  @Test
   void nodesOfAnotherClusterAndEmptyNodesDoNotCount() throws IOException {
     List<NodeInfo> nodes = List.of(members.startNode(1, 8, true), members.startNode(2, 0, false));
 

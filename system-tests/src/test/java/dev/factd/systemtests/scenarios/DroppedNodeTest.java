@@ -11,7 +11,10 @@ import com.google.protobuf.ByteString;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.client.RetryableException;
+import dev.factd.core.placement.Layouts;
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.launcher.LocalNode;
+import dev.factd.server.runtime.LayoutFile;
 import dev.factd.testsupport.OpenBugException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -97,10 +100,14 @@ class DroppedNodeTest {
     List<LocalNode> droppedNodes = cluster.getProcesses().getNodes().subList(1, 3);
     FactdClient client = cluster.getClient();
     client.put("rate", encodeNumber(1));
+    waitUntil(
+        "the layout is saved",
+        () -> Layouts.isCommitted(new LayoutFile(survivor.getDataDirectory()).getLoadedLayout()));
     survivor.kill();
     for (LocalNode node : droppedNodes) {
       node.pause();
     }
+    hideOtherNodes(survivor);
     survivor.restart("--force-members=0");
     // An attempt may wait in the socket of a paused node, which applies it when it resumes.
     client.put("fee", encodeNumber(2));
@@ -108,6 +115,14 @@ class DroppedNodeTest {
     for (LocalNode node : droppedNodes) {
       node.resume();
     }
+  }
+
+  /** Stands for a partition: the survivor's probe reaches only its own, closed, port. */
+  private static void hideOtherNodes(LocalNode survivor) throws IOException {
+    LayoutFile file = new LayoutFile(survivor.getDataDirectory());
+    ClusterLayout.Builder layout = file.getLoadedLayout().toBuilder();
+    layout.getNodesBuilderList().forEach(node -> node.setClientAddress(survivor.getEndpoint()));
+    file.writeLayout(layout.build());
   }
 
   private static ByteString readRateWithNewClient(TestCluster cluster) {
