@@ -86,6 +86,9 @@ final class ClusterCalls {
     return result.exceptionallyCompose(
         _ ->
             result.exceptionNow() instanceof RequestException refusal
+                    // A retry would fail again, and the remedy deletes the applied parts.
+                    && refusal.getDetail().getCode()
+                        != ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED
                     && parts.stream().anyMatch(ClusterCalls::mayHaveApplied)
                 ? CompletableFuture.failedFuture(createPartialChangeError(refusal.getDetail()))
                 : result);

@@ -3,9 +3,12 @@ package dev.factd.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.factd.core.api.RequestException;
 import dev.factd.core.root.LeaderDirectory;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.Topology;
 import dev.factd.protocol.TrustDisksRequest;
 import dev.factd.protocol.TrustDisksResponse;
@@ -102,6 +105,27 @@ class TrustDisksTest {
         .isEqualTo(FactStatus.FACT_STATUS_NOT_FOUND);
     assertThat(context.lookupFact(nodeId, dependent).getStatus())
         .isEqualTo(FactStatus.FACT_STATUS_STALE);
+  }
+
+  /** Shard 0 has lost nothing and accepts the request, but another shard has started an epoch. */
+  @SeededTest
+  void subscriberIsToldToResynchronizeIfOnlySomeShardsHaveAnEpoch(long seed) {
+    TestCluster context = TestCluster.startReadyNodes(seed, NODE_COUNT, SHARD_COUNT);
+    int lostId = getTopology(context).getShards(SHARD_COUNT - 1).getReplicas(0);
+    assertThat(getTopology(context).getShards(0).getReplicasList()).doesNotContain(lostId);
+    int nodeId = restartAllNodesBut(context, lostId).getFirst();
+    context.runFor(10_000);
+    trustDisks(context, nodeId);
+    context.runFor(15_000);
+
+    SubscribeRequest request = SubscribeRequest.newBuilder().setName("audit").build();
+    assertThatThrownBy(() -> context.waitFor(context.getApi(nodeId).subscribe(request)))
+        .rootCause()
+        .isInstanceOfSatisfying(
+            RequestException.class,
+            error ->
+                assertThat(error.getDetail().getCode())
+                    .isEqualTo(ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED));
   }
 
   @SeededTest
