@@ -17,10 +17,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoublePredicate;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes some seeds use the changes that a cluster makes by itself. They must end before the final
- * state is computed.
+ * Makes some seeds use a rolling upgrade, and the changes that a cluster makes by itself. They must
+ * end before the final state is computed.
  */
 final class ClusterChanges {
   private static final long MAX_ROLLOUT_NANOS = 90 * Scheduler.SECOND;
@@ -33,6 +34,7 @@ final class ClusterChanges {
   private final boolean hasRollouts;
   private final boolean areRolloutsSlow;
   private final boolean hasDefiningReads;
+  private final @Nullable RollingUpgrade upgrade;
 
   ClusterChanges(
       long seed,
@@ -49,9 +51,14 @@ final class ClusterChanges {
     hasExpiries = seed % 6 == 1;
     hasRollouts = seed % 11 % 4 == 2;
     hasDefiningReads = seed % 13 % 4 == 1;
+    // A suspended duplicate could not finish a planned stop.
+    upgrade = seed % 19 % 5 == 3 && seed % 7 != 0 ? new RollingUpgrade(cluster, transport) : null;
   }
 
   void start() {
+    if (upgrade != null) {
+      upgrade.start();
+    }
     if (hasExpiries) {
       workload.startExpiringFeed();
     }
@@ -65,6 +72,9 @@ final class ClusterChanges {
 
   /** Call after the load has stopped. */
   void waitUntilDone(Convergence convergence, List<String> evidenceKeys) {
+    if (upgrade != null) {
+      upgrade.waitUntilDone(convergence);
+    }
     if (hasExpiries) {
       GetRequest request = GetRequest.newBuilder().addAllKeys(evidenceKeys).build();
       convergence.waitUntilEmpty(

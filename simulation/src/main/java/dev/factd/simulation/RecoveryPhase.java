@@ -3,6 +3,7 @@ package dev.factd.simulation;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.DefineRequest;
@@ -32,9 +33,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Makes a converged cluster lose writes, and recovers it with --force-members or --trust-disk. The
- * survivors lag behind a partition, or restart from old copies of their disks. A shard that has
- * lost its facts is given up with --accept-loss.
+ * Makes a converged cluster lose writes, and recovers it with --force-members, --trust-disk or
+ * 'factd node trust-disks'. The survivors lag behind a partition, or restart from old copies of
+ * their disks. A shard that has lost its facts is given up with --accept-loss.
  */
 final class RecoveryPhase {
   private final SimulatedCluster cluster;
@@ -49,6 +50,7 @@ final class RecoveryPhase {
   private final List<Integer> lostNodeIds;
   private final int shardCount;
   private boolean isForced;
+  private boolean usesTrustCommand;
   private boolean hasLayoutChanged;
   private int damagedDiskCount;
   private List<Integer> acceptedLossShards = List.of();
@@ -81,10 +83,18 @@ final class RecoveryPhase {
     while (lostNodeIds.size() > maxLostCount || !hasSurvivorInEveryGroup()) {
       survivorIds.add(lostNodeIds.removeLast());
     }
+    usesTrustCommand = !isForced && !lostNodeIds.isEmpty() && scheduler.drawBoolean(0.6);
   }
 
   void run() {
-    scheduler.trace(() -> "recovery of " + survivorIds + ", isForced=" + isForced);
+    scheduler.trace(
+        () ->
+            "recovery of "
+                + survivorIds
+                + ", isForced="
+                + isForced
+                + ", usesTrustCommand="
+                + usesTrustCommand);
     loseWrites();
     OptionalInt wipedShard =
         isForced && scheduler.drawBoolean(0.25) ? OptionalInt.of(wipeShard()) : OptionalInt.empty();
@@ -104,10 +114,10 @@ final class RecoveryPhase {
     recoverSurvivors();
     Invariant.P1_ACKNOWLEDGED_WRITE_SURVIVES.check(
         load.getLostWriteCount() == earlierLostCount
-            || !isForced
             || hasLayoutChanged
-            || damagedDiskCount > cluster.getSettings().replicaCount() / 2,
-        () -> "--force-members has lost a write that a survivor had");
+            || damagedDiskCount > cluster.getSettings().replicaCount() / 2
+            || (!isForced && !usesTrustCommand),
+        () -> "the recovery has lost a write that a survivor had");
     if (!isForced && hasLayoutChanged && !becomesReady()) {
       // Old disks from a move or a split may lack most replicas of a group.
       List<String> details = listRecoveryDetails();
@@ -120,6 +130,7 @@ final class RecoveryPhase {
 
   private void forceAllMembers() {
     isForced = true;
+    usesTrustCommand = false;
     survivorIds.addAll(cluster.getMemberIds());
     checker.checkHistory();
     load.crashAllNodes();
@@ -182,17 +193,31 @@ final class RecoveryPhase {
     addReplacements();
     convergence.waitForPlacement();
     workload.stopSubscribers();
-    new Resynchronization(transport, convergence, workload).run();
+    if (usesTrustCommand && !hasShardEpoch()) {
+      workload.resynchronizeSubscribers();
+    } else {
+      new Resynchronization(transport, convergence, workload).run();
+    }
     if (!acceptedLossShards.isEmpty()) {
       importDefinitions();
     }
     convergence.waitForCalls();
     // An earlier commit has no notice.
+    checker.recordResynchronization();
     long subscribedNanos = scheduler.getTimeNanos();
     convergence.waitForState(checker.getExpectedState(), checker::listKeysWithoutCommit);
     load.sendWritesFor(100 * MILLISECOND);
     convergence.waitForState(
         checker.getExpectedState(), () -> checker.listKeysWithoutNotice(subscribedNanos));
+  }
+
+  /** Only the epoch of a shard interrupts subscriptions. */
+  private boolean hasShardEpoch() {
+    return consensus.getReplicas().stream()
+        .anyMatch(
+            replica ->
+                replica.getGroupId() != SimulatedConsensus.ROOT_GROUP_ID
+                    && RecoveryEpoch.isBetween(0, replica.getLastPosition().term()));
   }
 
   private boolean becomesReady() {
@@ -246,8 +271,11 @@ final class RecoveryPhase {
       scheduleWithin(durationNanos, () -> sendMembershipChange(createAddition(nodeId)));
     }
     Map<Integer, Disk> oldDisks = new TreeMap<>();
+    // Without a flag, the groups that lack no node continue, and would not notice more old disks.
+    int oldDiskLimit =
+        usesTrustCommand ? cluster.getSettings().replicaCount() / 2 : survivorIds.size();
     for (int nodeId : survivorIds) {
-      if (scheduler.drawBoolean(0.7)) {
+      if (scheduler.drawBoolean(usesTrustCommand ? 0.4 : 0.7) && oldDiskLimit-- > 0) {
         scheduleWithin(durationNanos, () -> oldDisks.put(nodeId, consensus.copyDisk(nodeId)));
       }
     }
@@ -306,6 +334,13 @@ final class RecoveryPhase {
       cluster.getMemberIds().retainAll(survivorIds);
     }
     load.startLookups();
+    if (usesTrustCommand && !runTrustCommand()) {
+      // No group waits, because the lost nodes were demoted or had no replica.
+      usesTrustCommand = false;
+      load.crashAllNodes();
+      recoverSurvivors();
+      return;
+    }
     for (int nodeId : isForced ? List.<Integer>of() : lostNodeIds) {
       scheduler.runFor(scheduler.drawLogUniform(10 * MILLISECOND, 4 * SECOND));
       cluster.startNode(nodeId);
@@ -318,10 +353,22 @@ final class RecoveryPhase {
         .forEach(this::addNode);
   }
 
+  private boolean runTrustCommand() {
+    boolean mustServe = !hasLayoutChanged && scheduler.drawBoolean(0.5);
+    boolean hasEpoch = new TrustCommand(cluster, transport, survivorIds).run(mustServe);
+    checker.recordLateEpoch();
+    return hasEpoch;
+  }
+
   private void startSurvivors() {
     for (int nodeId : survivorIds) {
       scheduler.runFor(scheduler.drawLogUniform(MILLISECOND, 500 * MILLISECOND));
-      cluster.startWithRecoveryFlag(nodeId, isForced ? survivorIds : Set.of(), acceptedLossShards);
+      if (usesTrustCommand) {
+        cluster.startNode(nodeId);
+      } else {
+        cluster.startWithRecoveryFlag(
+            nodeId, isForced ? survivorIds : Set.of(), acceptedLossShards);
+      }
     }
   }
 

@@ -677,7 +677,7 @@ public final class Rejoin {
     }
     Set<Integer> learners = new TreeSet<>(newestState.membership().members().learners());
     learners.removeAll(demotedVoters);
-    // A removed node exits before the configuration drops it, and never replies again.
+    // A log of an earlier release, or one that a recovery has shortened, may list a removed node.
     knownMembers.removedNodes().forEach(learners::remove);
     silentNodes = round.listSilentNodes(learners);
     silentNodes.removeAll(emptyNodes);

@@ -1,6 +1,7 @@
 package dev.factd.core.api;
 
 import dev.factd.consensus.ConsensusFactory;
+import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.HealthReport;
@@ -39,6 +40,17 @@ public interface Environment {
 
   /** Returns a layout that an earlier run reported, or the default instance. It may be old. */
   ClusterLayout getSavedLayout();
+
+  /**
+   * Returns whether the files of the root replica are intact, and have an entry. It blocks, and the
+   * replica must not be open.
+   */
+  boolean hasRootLog();
+
+  /** Returns the highest {@link FeatureLevel} of this build. */
+  default int getMaxFeatureLevel() {
+    return FeatureLevel.MAX_SUPPORTED;
+  }
 
   /** Returns the nodes that were recently refused because they belong to an existing cluster. */
   default Set<Integer> listForeignNodeIds() {

@@ -1,5 +1,6 @@
 package dev.factd.core.node;
 
+import dev.factd.core.api.Environment;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.wire.ClusterLayout;
 
@@ -9,16 +10,27 @@ import dev.factd.core.wire.ClusterLayout;
  * once its root replica has caught up, or by a recovery flag. Runs on the node loop.
  */
 final class DirectoryAdmission {
-  private final boolean hasRecoveryFlag;
+  private final boolean isExempt;
   private boolean isPending;
 
-  DirectoryAdmission(NodeConfig config, ClusterLayout savedLayout) {
-    hasRecoveryFlag = config.isDiskTrusted() || !config.survivorIds().isEmpty();
-    isPending = savedLayout.getAwaitsAdmission() && !hasRecoveryFlag;
+  DirectoryAdmission(NodeConfig config, Environment environment) {
+    ClusterLayout savedLayout = environment.getSavedLayout();
+    // A directory that has lost only its layout files is not new: its log shows every recovery and
+    // change of voters that it knew of, as the log of any restarted node does.
+    isExempt =
+        config.isDiskTrusted()
+            || !config.survivorIds().isEmpty()
+            || (savedLayout.getGeneration() == 0 && environment.hasRootLog());
+    isPending = savedLayout.getAwaitsAdmission() && !isExempt;
+  }
+
+  /** Returns whether the directory needs no admission, and so may take any member's layout. */
+  boolean isExempt() {
+    return isExempt;
   }
 
   void require() {
-    isPending = !hasRecoveryFlag;
+    isPending = !isExempt;
   }
 
   void complete() {

@@ -1,7 +1,6 @@
 package dev.factd.core.node;
 
 import dev.factd.core.health.HeartbeatGossip;
-import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.ClusterLayout;
@@ -44,7 +43,7 @@ final class Heartbeats {
             .setIsServing(member.isServing())
             .setIsReady(member.isReady())
             .setIsStopping(member.isStopping())
-            .setMaxFeatureLevel(FeatureLevel.MAX_SUPPORTED)
+            .setMaxFeatureLevel(member.getMaxFeatureLevel())
             .setIsIndexing(
                 !member.shards.getReplicas().stream()
                     .allMatch(

@@ -113,7 +113,7 @@ final class LayoutController {
         failureDetector.createDemotionPolicy(layout, ReplicaCounts.getRootVoterCount(layout));
     Members target =
         demotions.applyDemotions(
-            omitUnstartedNodes(Layouts.getRootMembers(layout)),
+            filterLearners(Layouts.getRootMembers(layout)),
             members.voters(),
             layout.getVotersList());
     if (!members.equals(target)) {
@@ -140,12 +140,17 @@ final class LayoutController {
                         () -> findSurvivors(layout, observation)));
     if (next.isPresent()) {
       proposeLayout(next.get());
-    } else if (!observation.equals(plannedObservation)) {
+    } else if (!observation.equals(plannedObservation) && !hasDrainedLearner(layout, members)) {
       plannedObservation = observation;
       moveAdmission = new ReplicaAdmission(memoryReports);
       LayoutPlanner.planNextLayout(layout, observation.withAdmission(moveAdmission))
           .ifPresent(this::proposeLayout);
     }
+  }
+
+  private static boolean hasDrainedLearner(ClusterLayout layout, Members members) {
+    return members.learners().stream()
+        .anyMatch(id -> LayoutPlanner.isDrained(layout, members.voters(), id));
   }
 
   private Optional<ClusterLayout> planTakeovers(ClusterLayout layout, DemotionPolicy demotions) {
@@ -164,7 +169,7 @@ final class LayoutController {
   private void addMissingLearners() {
     if (root.getLeadership() != null) {
       Members target =
-          omitUnstartedNodes(Layouts.addMissingLearners(root.getMembers(), root.getLayout()));
+          filterLearners(Layouts.addMissingLearners(root.getMembers(), root.getLayout()));
       if (!target.equals(root.getMembers())) {
         root.getGroup().changeMembers(target);
       }
@@ -173,9 +178,10 @@ final class LayoutController {
 
   /**
    * Restarted voters wait for learners, which may have continued the cluster from their logs. So a
-   * new node becomes a learner only once it runs. A voter of the layout has run.
+   * new node becomes a learner only once it runs, which a voter of the layout has. And a drained
+   * node stops being a learner before the layout removes it, because it then exits.
    */
-  private Members omitUnstartedNodes(Members target) {
+  private Members filterLearners(Members target) {
     List<Integer> learners = root.getMembers().learners();
     List<Integer> voters = root.getLayout().getVotersList();
     return new Members(
@@ -183,6 +189,8 @@ final class LayoutController {
         target.learners().stream()
             .filter(
                 id -> startedNodeIds.contains(id) || learners.contains(id) || voters.contains(id))
+            .filter(
+                id -> !LayoutPlanner.isDrained(root.getLayout(), root.getMembers().voters(), id))
             .toList());
   }
 

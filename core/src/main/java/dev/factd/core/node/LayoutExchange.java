@@ -26,10 +26,12 @@ final class LayoutExchange {
   final SoleVoterCheck soleVoterCheck;
 
   private final NodeConfig config;
+  private final boolean acceptsUnconfirmedLayout;
   private final Set<Integer> nodeIdsWithData = new TreeSet<>();
 
-  LayoutExchange(NodeConfig config, Environment environment) {
+  LayoutExchange(NodeConfig config, Environment environment, boolean acceptsUnconfirmedLayout) {
     this.config = config;
+    this.acceptsUnconfirmedLayout = acceptsUnconfirmedLayout;
     soleVoterCheck = new SoleVoterCheck(config, environment.getNodeLoop());
     founding = new ClusterFounding(config, environment);
   }
@@ -39,7 +41,7 @@ final class LayoutExchange {
         .setLayoutGeneration(layout.getGeneration())
         .setReachedReplicaCount(ReplicaCounts.getReachedCount(layout))
         .setHasCommittedLayout(Layouts.isCommitted(layout))
-        .setAcceptsUnconfirmedLayout(config.isDiskTrusted() || !config.survivorIds().isEmpty());
+        .setAcceptsUnconfirmedLayout(acceptsUnconfirmedLayout);
     founding.fillHeartbeat(heartbeat);
   }
 
@@ -77,7 +79,7 @@ final class LayoutExchange {
     if (!nodeIdsWithData.isEmpty()) {
       return "this data directory is new, and nodes "
           + nodeIdsWithData
-          + " have restarted, so none can confirm that they are still members; unless --force-members has dropped them, start this node with --trust-disk if its disk was lost, or else, if it logs 'No layout file is intact', stop it and copy the file 'layout' from a member";
+          + " have restarted, so none can confirm that they are still members; unless --force-members has dropped them, start this node with --trust-disk if its disk was lost";
     }
     return config.initialNodes().isEmpty()
         ? "waiting for 'factd node add'"

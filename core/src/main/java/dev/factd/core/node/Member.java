@@ -93,8 +93,8 @@ final class Member implements ShardHost, RootListener {
         savedLayout.getGeneration() > 0
             ? savedLayout.toBuilder().clearAwaitsAdmission().build()
             : InitialLayout.createLayout(config);
-    this.admission = new DirectoryAdmission(config, savedLayout);
-    this.layoutExchange = new LayoutExchange(config, environment);
+    this.admission = new DirectoryAdmission(config, environment);
+    this.layoutExchange = new LayoutExchange(config, environment, admission.isExempt());
     this.shardMap = Layouts.getShardMap(layout);
     this.router = new MessageRouter(this, environment);
     this.directory = new LeaderDirectory(loop);
@@ -177,6 +177,10 @@ final class Member implements ShardHost, RootListener {
     return layout;
   }
 
+  int getMaxFeatureLevel() {
+    return environment.getMaxFeatureLevel();
+  }
+
   boolean isStopping() {
     return isStopping;
   }
@@ -256,7 +260,7 @@ final class Member implements ShardHost, RootListener {
 
   /** Before the first barrier, a layout supplies only addresses and the root group's contacts. */
   private void adoptLayout(ClusterLayout next) {
-    FeatureLevel.checkIsSupported(next);
+    FeatureLevel.checkIsSupported(next, getMaxFeatureLevel());
     if (isRemoved) {
       return;
     }

@@ -1,7 +1,6 @@
 package dev.factd.core.node;
 
 import dev.factd.core.api.RequestException;
-import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.ClusterLayout;
@@ -84,7 +83,7 @@ final class StatusReader {
                       .setTopology(buildTopology())
                       .setIsReady(member.isReady())
                       .setRelease(Release.VERSION)
-                      .setMaxFeatureLevel(FeatureLevel.MAX_SUPPORTED)
+                      .setMaxFeatureLevel(member.getMaxFeatureLevel())
                       .setDegradation(member.health.getReport().getDegradation())
                       .setIsDiskStalled(member.health.isDiskStalled())
                       .setLookups(member.lookups.getStatistics())

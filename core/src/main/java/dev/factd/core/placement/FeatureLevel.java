@@ -14,6 +14,17 @@ import java.util.function.IntUnaryOperator;
 public final class FeatureLevel {
   public static final int MAX_SUPPORTED = 0;
 
+  /** Stops a node that would have to skip messages or entries of its cluster. */
+  public static final class OutdatedBuildException extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    private OutdatedBuildException(int level, int maxLevel) {
+      super(
+          "the cluster has feature level %s, but this build supports at most %s; run a newer factd"
+              .formatted(level, maxLevel));
+    }
+  }
+
   private FeatureLevel() {}
 
   /**
@@ -39,12 +50,10 @@ public final class FeatureLevel {
     }
   }
 
-  /** Throws if this node would have to skip messages or entries of the cluster. */
-  public static void checkIsSupported(ClusterLayout layout) {
-    if (layout.getFeatureLevel() > MAX_SUPPORTED) {
-      throw new IllegalStateException(
-          "the cluster has feature level %s, but this build supports at most %s; run a newer factd"
-              .formatted(layout.getFeatureLevel(), MAX_SUPPORTED));
+  /** A node checks each layout before it applies the next root entry. */
+  public static void checkIsSupported(ClusterLayout layout, int maxLevel) {
+    if (layout.getFeatureLevel() > maxLevel) {
+      throw new OutdatedBuildException(layout.getFeatureLevel(), maxLevel);
     }
   }
 }

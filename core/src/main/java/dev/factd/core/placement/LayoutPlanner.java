@@ -1,7 +1,7 @@
 package dev.factd.core.placement;
 
 import dev.factd.core.wire.ClusterLayout;
-import dev.factd.core.wire.Placement;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,7 +25,7 @@ public final class LayoutPlanner {
             .addAllShards(new ShardPlanner(layout, observation, pool).planPlacements());
     List<Integer> drainedIds =
         layout.getLeavingNodesList().stream()
-            .filter(id -> isDrained(layout, observation, id))
+            .filter(id -> isDrained(layout, observation.rootVoters(), id))
             .toList();
     next.clearNodes()
         .addAllNodes(
@@ -54,13 +54,13 @@ public final class LayoutPlanner {
     }
   }
 
-  private static boolean isDrained(
-      ClusterLayout layout, ClusterObservation observation, int nodeId) {
-    for (Placement placement : layout.getShardsList()) {
-      if (Layouts.listHosts(placement).contains(nodeId)) {
-        return false;
-      }
-    }
-    return !layout.getVotersList().contains(nodeId) && !observation.rootVoters().contains(nodeId);
+  /** Returns whether {@code nodeId} is leaving, and has neither a replica nor a vote left. */
+  public static boolean isDrained(
+      ClusterLayout layout, Collection<Integer> rootVoterIds, int nodeId) {
+    return layout.getLeavingNodesList().contains(nodeId)
+        && !layout.getVotersList().contains(nodeId)
+        && !rootVoterIds.contains(nodeId)
+        && layout.getShardsList().stream()
+            .noneMatch(placement -> Layouts.listHosts(placement).contains(nodeId));
   }
 }

@@ -1,7 +1,6 @@
 package dev.factd.core.root;
 
 import com.google.protobuf.ByteString;
-import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ClusterLayout;
@@ -211,7 +210,6 @@ final class RootState {
 
   /** A node that skipped a change would answer VALID for the facts that the change makes stale. */
   private static void checkIsKnown(long revision, RootEntry entry) {
-    FeatureLevel.checkIsSupported(entry.getLayout());
     boolean isKnown = entry.getFormatVersion() <= FORMAT_VERSION;
     for (LoggedWrite write : entry.getWritesList()) {
       for (Change change : write.getRequest().getChangesList()) {

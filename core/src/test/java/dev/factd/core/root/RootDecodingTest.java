@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.RecordTable;
 import dev.factd.core.wire.LoggedWrite;
@@ -127,10 +126,8 @@ class RootDecodingTest {
     unknownChange.addWritesBuilder().getRequestBuilder().setId(createId(1)).addChangesBuilder();
     RootEntry newerFormat =
         RootEntry.newBuilder().setFormatVersion(RootState.FORMAT_VERSION + 1).build();
-    RootEntry.Builder newerLevel = RootEntry.newBuilder();
-    newerLevel.getLayoutBuilder().setFeatureLevel(FeatureLevel.MAX_SUPPORTED + 1);
 
-    for (RootEntry entry : List.of(unknownChange.build(), newerLevel.build(), newerFormat)) {
+    for (RootEntry entry : List.of(unknownChange.build(), newerFormat)) {
       assertThatThrownBy(() -> new RootState(new EvidenceTable()).applyEntry(1, entry))
           .hasMessageContaining("run a newer factd");
     }

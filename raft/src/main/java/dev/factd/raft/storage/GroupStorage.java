@@ -36,14 +36,7 @@ public record GroupStorage(
   public static GroupStorage open(
       Disk disk, Path dataDirectory, int groupId, long segmentBytes, boolean isReplaceable)
       throws IOException {
-    Path directory = resolveGroup(dataDirectory, "groups", groupId);
-    Disk.createDirectoriesDurably(directory);
-    try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
-        FileFormat.rejectNewerVersion(file);
-      }
-    }
-    normalizeFileNames(directory);
+    Path directory = prepareDirectory(dataDirectory, groupId);
     try {
       return openVerified(
           disk, directory, segmentBytes, !listDamagedCopies(dataDirectory, groupId).isEmpty());
@@ -114,6 +107,27 @@ public record GroupStorage(
     }
   }
 
+  /** Returns whether a closed replica has an entry or a snapshot, and no damaged file. */
+  public static boolean hasIntactLog(Path dataDirectory, int groupId) throws IOException {
+    if (!listGroupIds(dataDirectory).contains(groupId)) {
+      return false;
+    }
+    try {
+      GroupStorage storage =
+          openVerified(
+              new Disk(() -> false, _ -> {}),
+              prepareDirectory(dataDirectory, groupId),
+              Long.MAX_VALUE,
+              false);
+      boolean hasEntry =
+          storage.log.getLastLogIndex() > 0 || storage.snapshots.getCurrent() != null;
+      storage.log.shutdown();
+      return hasEntry;
+    } catch (DamagedDataException _) {
+      return false;
+    }
+  }
+
   /** Returns whether {@link #quarantineGroup} has ever moved files of the group. */
   public static boolean hasQuarantinedCopy(Path dataDirectory, int groupId) {
     return Files.exists(resolveGroup(dataDirectory, "orphaned", groupId));
@@ -153,6 +167,18 @@ public record GroupStorage(
       moveDirectory(directory, target);
       FileUtils.deleteDirectory(target.toFile());
     }
+  }
+
+  private static Path prepareDirectory(Path dataDirectory, int groupId) throws IOException {
+    Path directory = resolveGroup(dataDirectory, "groups", groupId);
+    Disk.createDirectoriesDurably(directory);
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        FileFormat.rejectNewerVersion(file);
+      }
+    }
+    normalizeFileNames(directory);
+    return directory;
   }
 
   /** Release 0.3.0 wrote the digits of the default locale into file names. */

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class LayoutFile {
   private static final Logger LOG = LoggerFactory.getLogger(LayoutFile.class);
 
+  private final Path dataDirectory;
   private final List<Path> files;
   private final ClusterLayout loadedLayout;
 
@@ -39,8 +40,13 @@ public final class LayoutFile {
           new ThreadPoolExecutor.DiscardOldestPolicy());
 
   public LayoutFile(Path dataDirectory) throws IOException {
+    this.dataDirectory = dataDirectory;
     files = List.of(dataDirectory.resolve("layout"), dataDirectory.resolve("layout.copy"));
     loadedLayout = readFirstIntactLayout(files);
+  }
+
+  Path getDirectory() {
+    return dataDirectory;
   }
 
   /** Returns the layout that the file had at the start, or the default instance. */
@@ -87,9 +93,7 @@ public final class LayoutFile {
       LOG.warn("Ignoring {}, whose checksum is wrong", file);
     }
     if (!existingFiles.isEmpty()) {
-      LOG.warn(
-          "No layout file is intact, so this data directory counts as new until a running member sends the layout. If all members have restarted, stop this node, and copy the file 'layout' of a member to {}",
-          files.getFirst());
+      LOG.warn("No layout file is intact, so this node waits until a member sends the layout");
     }
     return ClusterLayout.getDefaultInstance();
   }

@@ -20,9 +20,12 @@ import dev.factd.protocol.Degradation;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.raft.RaftHost;
 import dev.factd.raft.storage.DiskOperations;
+import dev.factd.raft.storage.GroupStorage;
 import dev.factd.transport.Lane;
 import dev.factd.transport.PeerTransport;
 import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -165,6 +168,15 @@ public final class ServerEnvironment implements Environment {
   @Override
   public ClusterLayout getSavedLayout() {
     return layoutFile.getLoadedLayout();
+  }
+
+  @Override
+  public boolean hasRootLog() {
+    try {
+      return GroupStorage.hasIntactLog(layoutFile.getDirectory(), LeaderDirectory.ROOT_GROUP);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.factd.simulation.cluster;
 
 import dev.factd.consensus.rejoin.RecoveryOverride;
+import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.MemoryLimit;
@@ -10,9 +11,11 @@ import dev.factd.simulation.oracle.History;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** The nodes of a simulation, with their network and their replicated logs. */
@@ -27,7 +30,10 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<Integer> initialNodeIds;
   private final List<Integer> memberIds = new ArrayList<>();
+  private final Map<Integer, Integer> installedFeatureLevels = new HashMap<>();
 
+  private IntConsumer outdatedBuildHandler = _ -> {};
+  private int defaultFeatureLevel = FeatureLevel.MAX_SUPPORTED;
   private int shardCount;
   private boolean isAutoInit = true;
 
@@ -148,6 +154,31 @@ public final class SimulatedCluster {
     nodes.set(
         nodeId,
         new SimulatedNode(this, nodeId, override.isDiskTrusted(), override, acceptedLossShards));
+  }
+
+  /** The later processes of a node support at most {@code maxFeatureLevel}. */
+  public void installBuild(int nodeId, int maxFeatureLevel) {
+    installedFeatureLevels.put(nodeId, maxFeatureLevel);
+  }
+
+  /** Installs a build on every node, and on those that are added later. */
+  public void installBuildEverywhere(int maxFeatureLevel) {
+    installedFeatureLevels.clear();
+    defaultFeatureLevel = maxFeatureLevel;
+  }
+
+  int getInstalledFeatureLevel(int nodeId) {
+    return installedFeatureLevels.getOrDefault(nodeId, defaultFeatureLevel);
+  }
+
+  /** {@code handler} gets the id of each node that has stopped because it lacks a feature level. */
+  public void setOutdatedBuildHandler(IntConsumer handler) {
+    outdatedBuildHandler = handler;
+  }
+
+  void stopOutdatedNode(int nodeId) {
+    crashNode(nodeId);
+    outdatedBuildHandler.accept(nodeId);
   }
 
   /** Gives crashed nodes the disks of a restore. */

@@ -7,6 +7,7 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.node.Node;
+import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ClusterLayout;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode implements Environment, NodeProbe {
   private final SimulatedCluster cluster;
   private final int nodeId;
+  private final int maxFeatureLevel;
   private final SimulatedProcess process;
   private final SimulatedDrive drive;
   private final SimulatedProcess.Loop nodeLoop;
@@ -64,6 +66,8 @@ public final class SimulatedNode implements Environment, NodeProbe {
     memoryModel = _ -> cluster.getMemoryLimits();
     process =
         new SimulatedProcess(cluster.getScheduler(), "node " + nodeId, settings.maxClockDrift());
+    process.setErrorHandler(this::handleError);
+    maxFeatureLevel = cluster.getInstalledFeatureLevel(nodeId);
     nodeLoop = process.createLoop("node loop");
     connectionLoop = process.createLoop("connection loop");
     incarnations = cluster.getDuplicates().createIncarnationTable(nodeId, connectionLoop);
@@ -206,6 +210,23 @@ public final class SimulatedNode implements Environment, NodeProbe {
   @Override
   public ClusterLayout getSavedLayout() {
     return cluster.getConsensus().getSavedLayout(nodeId);
+  }
+
+  @Override
+  public boolean hasRootLog() {
+    return cluster.getConsensus().hasRootEntry(nodeId);
+  }
+
+  @Override
+  public int getMaxFeatureLevel() {
+    return maxFeatureLevel;
+  }
+
+  private void handleError(RuntimeException error) {
+    if (!(error instanceof FeatureLevel.OutdatedBuildException)) {
+      throw error;
+    }
+    cluster.stopOutdatedNode(nodeId);
   }
 
   @Override

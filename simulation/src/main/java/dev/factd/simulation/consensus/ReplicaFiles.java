@@ -111,6 +111,10 @@ final class ReplicaFiles {
             && entries.get(toOffset(position.index())).term() == position.term());
   }
 
+  boolean hasEntry() {
+    return getLastIndex() > 0 || snapshot != null;
+  }
+
   private long getLastIndex() {
     return firstIndex + entries.size() - 1;
   }

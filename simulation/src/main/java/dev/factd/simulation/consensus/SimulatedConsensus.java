@@ -247,6 +247,11 @@ public final class SimulatedConsensus {
     return getDisk(nodeId).logs.containsKey(groupId);
   }
 
+  public boolean hasRootEntry(int nodeId) {
+    ReplicaFiles files = getDisk(nodeId).logs.get(ROOT_GROUP_ID);
+    return files != null && files.hasEntry();
+  }
+
   public Disk copyDisk(int nodeId) {
     Disk copy = new Disk();
     copy.layout = getDisk(nodeId).layout;

@@ -60,6 +60,8 @@ public final class RecoveryChecker {
   // Not null from a restore until the next crash.
   private @Nullable Map<String, Long> restoredVersions;
   private long definitionsLostUntilNanos;
+  private long lateEpochNanos;
+  private final Map<String, Long> resynchronizedVersions = new HashMap<>();
 
   public RecoveryChecker(History history, Catalog catalog) {
     this.history = history;
@@ -96,6 +98,19 @@ public final class RecoveryChecker {
   public void recordRestore(Map<String, Long> versions) {
     restoredVersions = versions;
     history.clearKnownVersions();
+  }
+
+  /** Until now, the nodes have run without an epoch, so the last versions may have stayed VALID. */
+  public void recordLateEpoch() {
+    lateEpochNanos = history.scheduler.getTimeNanos();
+  }
+
+  /** After a late epoch, shards may have sent notices to a subscription that is deleted now. */
+  public void recordResynchronization() {
+    if (lateEpochNanos > 0) {
+      resynchronizedVersions.putAll(captureCrash().versions);
+      history.revisionBeforeRecovery = history.getKnownRevision();
+    }
   }
 
   /** From now until {@link #recordDefinitionImport}, any fact may be NOT_FOUND. */
@@ -206,7 +221,12 @@ public final class RecoveryChecker {
                 .filter(
                     key ->
                         leasedKeys.contains(key)
-                            || history.getNotices(key).higherKey(getVersionAtCrash(key)) != null),
+                            || history
+                                    .getNotices(key)
+                                    .higherKey(
+                                        resynchronizedVersions.getOrDefault(
+                                            key, getVersionAtCrash(key)))
+                                != null),
             listKeysWithoutWithdrawal(expected, subscribedNanos))
         .toList();
   }
@@ -277,8 +297,9 @@ public final class RecoveryChecker {
     long version = lookup.result().getVersion();
     boolean isRestored =
         restoredVersions != null && restoredVersions.getOrDefault(lookup.key(), 0L) == version;
+    boolean precedesEpoch = lookup.start().timeNanos() <= lateEpochNanos;
     RECOVERY_REUSES_NO_NUMBER.check(
-        (isRestored || version > getVersionAtCrash(lookup.key()))
+        (isRestored || precedesEpoch || version > getVersionAtCrash(lookup.key()))
             && version >= lookup.knownVersions().newest(),
         () ->
             lookup

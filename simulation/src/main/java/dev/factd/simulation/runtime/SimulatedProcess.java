@@ -7,6 +7,7 @@ import dev.factd.core.api.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** One run of a node, from its start to its crash: a monotonic clock and interleaved loops. */
 public final class SimulatedProcess {
@@ -18,6 +19,10 @@ public final class SimulatedProcess {
   private final List<Loop> loops = new ArrayList<>();
   private final List<Runnable> crashListeners = new ArrayList<>();
   private final double clockRate;
+  private Consumer<RuntimeException> errorHandler =
+      error -> {
+        throw error;
+      };
   private long clockOffsetNanos;
   private long wallClockSkewMillis;
   private long disturbedUntilNanos = -1;
@@ -89,6 +94,11 @@ public final class SimulatedProcess {
 
   public void addCrashListener(Runnable listener) {
     crashListeners.add(listener);
+  }
+
+  /** By default, an exception of a task fails the simulation. */
+  public void setErrorHandler(Consumer<RuntimeException> handler) {
+    errorHandler = handler;
   }
 
   /** Discards all queued tasks and timers. */
@@ -172,8 +182,12 @@ public final class SimulatedProcess {
     private void runNextTask() {
       if (isRunning && !isSuspended && pausedUntilNanos <= scheduler.getTimeNanos()) {
         Runnable task = (urgentTasks.isEmpty() ? tasks : urgentTasks).remove();
-        busyUntilNanos =
-            scheduler.getTimeNanos() + scheduler.getTiming().runTask(task) + taskDurationNanos;
+        try {
+          busyUntilNanos =
+              scheduler.getTimeNanos() + scheduler.getTiming().runTask(task) + taskDurationNanos;
+        } catch (RuntimeException e) {
+          errorHandler.accept(e);
+        }
         if (scheduler.drawBoolean(stepPauseProbability)) {
           pause(scheduler.drawLogUniform(200 * MICROSECOND, 400 * MILLISECOND));
         }

@@ -152,27 +152,24 @@ class DemotionTest {
   }
 
   /** The voters have received the removal, and stop before they have saved that layout. */
-  @Test
-  @ExpectedToFail(
-      value = "the voters wait for a node whose removal none has saved",
-      withExceptions = OpenBugException.class)
-  void votersThatHaveAllRestartedDoNotWaitForALearnerWhoseRemovalNoneHasSaved() {
-    TestCluster context = TestCluster.startWithLearners(1, 1);
-    SimulatedConsensus consensus = context.cluster.getConsensus();
-    List.of(0, 1, 2, 3).forEach(context::waitUntilReady);
-    ChangeMembershipRequest removal = ChangeMembershipRequest.newBuilder().setRemove(3).build();
-    context.transport.retryCall(api -> api.changeMembership(removal), _ -> {});
-    context.waitUntil(() -> consensus.getSavedLayout(0).getLeavingNodesList().contains(3));
-    ClusterLayout leavingLayout = consensus.getSavedLayout(0);
-    context.waitUntil(() -> consensus.getSavedLayout(3).getRemovedNodesList().contains(3));
-    List.of(0, 1, 2, 3).forEach(context.cluster::crashNode);
-    List.of(0, 1, 2).forEach(nodeId -> consensus.saveLayout(nodeId, leavingLayout));
+  @SeededTest
+  void votersThatHaveAllRestartedDoNotWaitForALearnerWhoseRemovalNoneHasSaved(long seed) {
+    try (TestCluster context = TestCluster.startWithLearners(seed, 1)) {
+      SimulatedConsensus consensus = context.cluster.getConsensus();
+      List.of(0, 1, 2, 3).forEach(context::waitUntilReady);
+      ChangeMembershipRequest removal = ChangeMembershipRequest.newBuilder().setRemove(3).build();
+      context.transport.retryCall(api -> api.changeMembership(removal), _ -> {});
+      context.waitUntil(() -> consensus.getSavedLayout(0).getLeavingNodesList().contains(3));
+      ClusterLayout leavingLayout = consensus.getSavedLayout(0);
+      context.waitUntil(
+          () ->
+              IntStream.range(0, 4)
+                  .anyMatch(id -> consensus.getSavedLayout(id).getRemovedNodesList().contains(3)));
+      List.of(0, 1, 2, 3).forEach(context.cluster::crashNode);
+      List.of(0, 1, 2).forEach(nodeId -> consensus.saveLayout(nodeId, leavingLayout));
 
-    List.of(0, 1, 2, 3).forEach(context.cluster::startNode);
-    context.runFor(30_000);
-
-    assertBugIsFixed(
-        () -> assertThat(getStatus(context, 0).getRoot().getRecoveryDetail()).isEmpty());
+      startAndWaitUntilReady(context, 0, 1, 2);
+    }
   }
 
   @Test
@@ -393,27 +390,42 @@ class DemotionTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a node without a layout cannot know whether a recovery has dropped the others",
-      withExceptions = OpenBugException.class)
-  void allVotersRestartAfterOneHasLostItsLayout() {
-    try (TestCluster context = new TestCluster(1)) {
-      SimulatedConsensus consensus = context.cluster.getConsensus();
+  @SeededTest
+  void allVotersRestartAfterOneHasLostItsLayout(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
       List.of(0, 1, 2).forEach(context::waitUntilReady);
-      putRate(context);
+      long version = putRate(context);
       List.of(0, 1, 2).forEach(context.cluster::crashNode);
-      consensus.saveLayout(2, ClusterLayout.getDefaultInstance());
-      List.of(0, 1, 2).forEach(context.cluster::startNode);
-      context.runFor(30_000);
-      NodeStatus statusBeforeRemedy = getStatus(context, 0);
+      context.cluster.getConsensus().saveLayout(2, ClusterLayout.getDefaultInstance());
 
-      context.cluster.crashNode(2);
-      consensus.saveLayout(2, consensus.getSavedLayout(0));
       startAndWaitUntilReady(context, 0, 1, 2);
 
-      assertBugIsFixed(() -> assertThat(statusBeforeRemedy.getIsReady()).isTrue());
+      assertThat(context.getEvidence("rate").getVersion()).isEqualTo(version);
     }
+  }
+
+  /** The dropped nodes give the survivor their old layout, but its log shows the recovery. */
+  @SeededTest
+  void survivorThatHasLostItsLayoutRevivesNoDroppedNode(long seed) {
+    TestCluster context = new TestCluster(seed);
+    List.of(0, 1, 2).forEach(context::waitUntilReady);
+    putRate(context);
+    List.of(0, 1, 2).forEach(context.cluster::crashNode);
+    context.cluster.startWithRecoveryFlag(2, Set.of(2));
+    context.waitUntilReady(2);
+    context.cluster.crashNode(2);
+    context.cluster.getConsensus().saveLayout(2, ClusterLayout.getDefaultInstance());
+
+    List.of(0, 1, 2).forEach(context.cluster::startNode);
+
+    assertThat(
+            context.scheduler.runUntil(
+                () ->
+                    context.cluster.getConsensus().getReplicas().stream()
+                        .anyMatch(replica -> replica.getNodeId() != 2 && replica.isLeader()),
+                30 * SECOND))
+        .as("a dropped node leads")
+        .isFalse();
   }
 
   @SeededTest

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
-import dev.factd.systemtests.cli.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +24,6 @@ class DamagedLayoutTest {
         waitUntil("the layout is saved", () -> Files.exists(resolveFile(member, "layout.copy")));
       }
 
-      // No running member can admit the node, so it needs the second file.
       processes.getNodes().forEach(LocalNode::kill);
       damageFile(resolveFile(node, "layout"));
       for (LocalNode member : processes.getNodes()) {
@@ -47,7 +45,7 @@ class DamagedLayoutTest {
   }
 
   @ConcurrentTest
-  void layoutOfAnotherMemberReplacesBothFiles(@TempDir Path directory) throws Exception {
+  void allNodesRestartAfterOneHasLostBothFiles(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
       LocalCluster processes = cluster.getProcesses();
       LocalNode node = processes.getNode(2);
@@ -62,21 +60,6 @@ class DamagedLayoutTest {
       for (LocalNode member : processes.getNodes()) {
         member.restart();
       }
-      waitUntil(
-          "the node names the remedy",
-          () -> node.getProcess().readLogTail().contains("copy the file 'layout' of a member"));
-      waitUntil(
-          "status names the remedy",
-          () ->
-              CommandResult.runFactd("status", "--endpoints=" + node.getEndpoint())
-                  .output()
-                  .contains("copy the file 'layout' from a member"));
-
-      node.kill();
-      Files.write(
-          resolveFile(node, "layout"),
-          Files.readAllBytes(resolveFile(processes.getNode(0), "layout")));
-      node.restart();
 
       processes.waitUntilReady(TIMEOUT);
       assertThat(cluster.getPinnedClients().get(2).get("rate").getVersion()).isEqualTo(version);
