@@ -110,6 +110,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The first working version as a baseline](baseline.md)
 - [Performance history](performance-history.md)
 - [Scale: the bottleneck at each size](scale.md)
+- [Scale: preparing the run with live stock writes](scale-live.md)
 - [Scale: the runs up to release 0.3.0](scale-runs.md)
 - [Speed work after 0.4.0 that was not released](unreleased-speed-work.md)
 

@@ -1,7 +1,8 @@
 package dev.factd.bench;
 
+import dev.factd.bench.agent.JoinCommand;
+import dev.factd.bench.agent.NodeCommand;
 import dev.factd.bench.calls.CallsCommand;
-import dev.factd.bench.participant.ParticipantCommand;
 import dev.factd.bench.report.Report;
 import dev.factd.bench.run.BenchOptions;
 import dev.factd.bench.run.BenchRunner;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Spec;
     description = "Run a workload file on real processes, check every answer, and write a report.",
     mixinStandardHelpOptions = true,
     sortOptions = false,
-    subcommands = {ParticipantCommand.class, CallsCommand.class})
+    subcommands = {JoinCommand.class, NodeCommand.class, CallsCommand.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the specification.
 public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec specification;

@@ -210,7 +210,12 @@ abstract class HistoryFixture {
     for (int index = 0; index < partitioning.partitionCount(); index++) {
       Files.createDirectories(partitionDirectory.resolve(Integer.toString(index)));
     }
-    HistorySplitter.splitHistory(directory, partitioning, this::writePartitionFile);
+    int selectedOwner = partitioning.getRangeOwner(partitioning.getRange(SELECTED));
+    HistorySplitter.splitHistory(
+        directory,
+        partitioning,
+        evidence -> evidence == RATE ? HistorySplitter.ALL_PARTITIONS : selectedOwner,
+        this::writePartitionFile);
     List<Checker> checkers = new ArrayList<>();
     IntFunction<AnnouncedCommits> fetcher =
         range -> checkers.get(partitioning.getRangeOwner(range)).getAnnouncedCommits(range);

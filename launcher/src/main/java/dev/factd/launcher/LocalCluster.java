@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class LocalCluster implements AutoCloseable {
-  private static final String MAIN_CLASS = "dev.factd.cli.Main";
   private static final int MAX_START_ATTEMPT_COUNT = 3;
 
   private final PortBlock ports;
@@ -261,12 +260,9 @@ public final class LocalCluster implements AutoCloseable {
       int nodeId = node.getId();
       String nodeAddresses = formatNodeAddresses(ports.getClientPort(0), nodeCount, this::getZone);
       JavaProcess.Builder process =
-          JavaProcess.builder(MAIN_CLASS, node.getLogFile())
-              .setProfile(JvmProfile.NODE)
+          LocalNode.describeServer(nodeId, node.getDataDirectory(), node.getLogFile())
               .setDetached(isDetached)
               .addJvmOptions(jvmOptions)
-              .addArguments("server", "--node-id", Integer.toString(nodeId))
-              .addArguments("--data-directory", node.getDataDirectory().toString())
               .addArguments(
                   nodeId < nodeCount && !hasRemovedNode
                       ? "--nodes=" + nodeAddresses

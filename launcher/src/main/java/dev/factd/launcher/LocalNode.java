@@ -20,6 +20,7 @@ import org.apache.commons.io.FileUtils;
 /** One node of a {@link LocalCluster}: its process, its files and its faults. Thread-safe. */
 public final class LocalNode {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final String MAIN_CLASS = "dev.factd.cli.Main";
 
   private final int id;
   private final PortBlock ports;
@@ -46,6 +47,14 @@ public final class LocalNode {
     this.cluster = cluster;
     statusOptions =
         cluster.createClientOptions(getEndpoint()).withPinned(true).withTimeout(STATUS_TIMEOUT);
+  }
+
+  /** Describes {@code factd server}, without the node's addresses. */
+  public static JavaProcess.Builder describeServer(int nodeId, Path dataDirectory, Path logFile) {
+    return JavaProcess.builder(MAIN_CLASS, logFile)
+        .setProfile(JvmProfile.NODE)
+        .addArguments("server", "--node-id", Integer.toString(nodeId))
+        .addArguments("--data-directory", dataDirectory.toString());
   }
 
   public int getId() {
@@ -234,7 +243,7 @@ public final class LocalNode {
   }
 
   /** Unlike Files.walk, java.io.File tolerates files that the node deletes meanwhile. */
-  private static long sumFileBytes(File file) {
+  public static long sumFileBytes(File file) {
     File[] children = file.listFiles();
     if (children == null) {
       return file.length();

@@ -2,14 +2,17 @@ package dev.factd.bench.control;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import com.google.common.net.HostAndPort;
 import dev.factd.checker.CheckResult;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 
@@ -20,6 +23,8 @@ import java.util.concurrent.BlockingQueue;
 public final class Connection implements AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final int MAX_QUEUED_HINT_COUNT = 1024;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration CONNECT_INTERVAL = Duration.ofMillis(200);
   private static final CBORMapper MAPPER =
       CBORMapper.builder()
           .registerSubtypes(Message.class.getPermittedSubclasses())
@@ -44,6 +49,22 @@ public final class Connection implements AutoCloseable {
     input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
     hintSender = Thread.ofPlatform().daemon().name("bench-hints").start(this::sendHints);
+  }
+
+  /** Waits up to 5 minutes for the coordinator to listen. */
+  public static Connection connectWithRetries(HostAndPort coordinator)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + CONNECT_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return new Connection(new Socket(coordinator.getHost(), coordinator.getPort()));
+      } catch (ConnectException e) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException("Cannot connect to the coordinator at " + coordinator, e);
+        }
+        Thread.sleep(CONNECT_INTERVAL);
+      }
+    }
   }
 
   public InetAddress getLocalAddress() {

@@ -9,20 +9,34 @@ import java.util.Map;
 
 /**
  * The protocol between the coordinator and a participant. A participant sends {@link Hello}, gets
- * {@link Configure}, and answers each {@link Request} with {@link Done}, in order. Times are on the
- * coordinator's clock unless a message says otherwise.
+ * {@link Configure}, and answers each {@link Request} with {@link Done}, in order. An agent sends
+ * an offer, and gets only {@link ControlProcess} and {@link Finish}. Times are on the coordinator's
+ * clock unless a message says otherwise.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
 public sealed interface Message {
-  /** The index of a participant that the operator started; the coordinator assigns one. */
-  int UNASSIGNED_INDEX = -1;
-
   /** From the coordinator; answered by {@link Done}. */
   sealed interface Request extends Message {}
 
   /** {@code sendNanos} is on the participant's clock. */
   record Hello(Role role, int index, long sendNanos) implements Message {}
+
+  /** From an agent that can run up to {@code processCount} participants. */
+  record OfferParticipants(Role role, int processCount) implements Message {}
+
+  /** From an agent that runs this node. */
+  record OfferNode(int nodeId) implements Message {}
+
+  /** To an agent. {@code index} is that of the participant, or the node's id. */
+  record ControlProcess(int index, ProcessAction action) implements Request {}
+
+  /** From an agent whose child has exited by itself. */
+  record ProcessFailure(int index, String cause) implements Message {}
+
+  /** Sent periodically by a node's agent. The CPU time and the peak include earlier processes. */
+  record NodeUsage(double cpuSeconds, long rssBytes, long peakRssBytes, long diskBytes)
+      implements Message {}
 
   /** The coordinator needs no such participant. */
   record Refusal(String cause) implements Message {}
@@ -100,7 +114,7 @@ public sealed interface Message {
   /** The worker checks its partition, and sends {@link PartitionResult}. */
   record CheckPartition(List<PartitionAddress> addresses) implements Request {}
 
-  /** The participant exits. */
+  /** The participant or agent exits. */
   record Finish() implements Request {}
 
   /** The next bytes of a history or sample file of the participant. */

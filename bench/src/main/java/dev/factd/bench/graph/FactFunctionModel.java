@@ -85,7 +85,7 @@ public final class FactFunctionModel {
     return family;
   }
 
-  boolean readsFrom(Family source) {
+  public boolean readsFrom(Family source) {
     return specification.inputs().stream().anyMatch(input -> input.from().equals(source.name()));
   }
 

@@ -41,8 +41,7 @@ final class HistoryDelivery implements RoleHandler {
         connection.sendMessage(partition.getAddress());
       }
       case Message.SendHistory send ->
-          PartitionClients.sendHistory(
-              context.directory(), send.addresses(), context.graph().getFactCount());
+          PartitionClients.sendHistory(context.directory(), send.addresses(), context.graph());
       case Message.CheckPartition check ->
           connection.sendMessage(
               new Message.PartitionResult(

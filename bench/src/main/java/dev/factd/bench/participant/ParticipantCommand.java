@@ -1,68 +1,55 @@
 package dev.factd.bench.participant;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
 import dev.factd.bench.client.Credentials;
+import dev.factd.bench.control.AddressConverter;
 import dev.factd.bench.control.Connection;
-import dev.factd.bench.control.Message;
 import dev.factd.bench.control.Role;
 import dev.factd.bench.timing.Sleeps;
-import java.io.IOException;
-import java.net.ConnectException;
-import java.net.Socket;
+import dev.factd.launcher.JavaProcess;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code factd bench join}, which is also the main class of the participants of a local run. */
-@Command(
-    name = "join",
-    mixinStandardHelpOptions = true,
-    description = "Run one worker process, subscriber or load generator for factd bench --listen.")
+/** The main class of a participant, which the coordinator or an agent starts. */
+@Command(name = "participant")
 @SuppressWarnings("NullAway.Init") // picocli sets the required fields.
 public final class ParticipantCommand implements Callable<Integer> {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(5);
-  private static final Duration CONNECT_INTERVAL = Duration.ofMillis(200);
+  @Parameters private Role role;
 
-  @Parameters(paramLabel = "ROLE", description = "One of: ${COMPLETION-CANDIDATES}.")
-  private Role role;
-
-  @Option(
-      names = "--coordinator",
-      required = true,
-      paramLabel = "HOST:PORT",
-      converter = AddressConverter.class,
-      description = "The --listen address of factd bench. Retried for 5 minutes.")
+  @Option(names = "--coordinator", required = true, converter = AddressConverter.class)
   private HostAndPort coordinator;
+
+  @Option(names = "--index", required = true)
+  private int index;
+
+  @Option(names = "--history-directory", required = true)
+  private Path historyDirectory;
+
+  /** The process shares neither the coordinator's clock nor its history directory. */
+  @Option(names = "--remote")
+  private boolean isRemote;
 
   @Mixin private Credentials credentials;
 
-  @Option(names = "--index", hidden = true)
-  private int index = Message.UNASSIGNED_INDEX;
-
-  /** The coordinator's own directory, which makes an upload unnecessary. */
-  @Option(names = "--history-directory", hidden = true)
-  private @Nullable Path historyDirectory;
-
-  /** Parses HOST:PORT. */
-  public static final class AddressConverter implements CommandLine.ITypeConverter<HostAndPort> {
-    @Override
-    public HostAndPort convert(String value) {
-      HostAndPort address = HostAndPort.fromString(value);
-      if (!address.hasPort()) {
-        throw new CommandLine.TypeConversionException("expected HOST:PORT, got " + value);
-      }
-      return address;
-    }
+  public static JavaProcess.Builder describeProcess(
+      Role role,
+      int index,
+      HostAndPort coordinator,
+      Credentials credentials,
+      Path logDirectory,
+      Path historyDirectory) {
+    return JavaProcess.builder(
+            ParticipantCommand.class.getName(), logDirectory.resolve(role + "-" + index + ".log"))
+        .addArguments(role.toString(), "--coordinator", coordinator.toString())
+        .addArguments(credentials.listArguments())
+        .addArguments("--index", Integer.toString(index))
+        .addArguments("--history-directory", historyDirectory.toString());
   }
 
   public static void main(String[] arguments) {
@@ -72,33 +59,11 @@ public final class ParticipantCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     Sleeps.minimizeTimerSlack();
-    boolean isRemote = historyDirectory == null;
-    Path directory =
-        historyDirectory == null
-            ? Files.createDirectory(Files.createTempDirectory("factd-bench-").resolve("history"))
-            : historyDirectory;
-    try (Connection connection = new Connection(openSocket())) {
-      new Participant(connection, role, directory, isRemote, credentials).runUntilFinished(index);
-    } finally {
-      if (isRemote) {
-        MoreFiles.deleteRecursively(
-            Objects.requireNonNull(directory.getParent()), RecursiveDeleteOption.ALLOW_INSECURE);
-      }
+    Files.createDirectories(historyDirectory);
+    try (Connection connection = Connection.connectWithRetries(coordinator)) {
+      new Participant(connection, role, historyDirectory, isRemote, credentials)
+          .runUntilFinished(index);
     }
     return 0;
-  }
-
-  private Socket openSocket() throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + CONNECT_TIMEOUT.toNanos();
-    while (true) {
-      try {
-        return new Socket(coordinator.getHost(), coordinator.getPort());
-      } catch (ConnectException e) {
-        if (System.nanoTime() - deadlineNanos > 0) {
-          throw new IOException("Cannot connect to the coordinator at " + coordinator, e);
-        }
-        Thread.sleep(CONNECT_INTERVAL);
-      }
-    }
   }
 }

@@ -1,8 +1,10 @@
 package dev.factd.bench.partition;
 
+import com.google.common.base.Suppliers;
 import com.google.common.io.Closer;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
+import dev.factd.bench.graph.Graph;
 import dev.factd.checker.AnnouncedCommits;
 import dev.factd.checker.history.HistorySplitter;
 import dev.factd.checker.history.Partitioning;
@@ -12,6 +14,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Connections to the {@link PartitionServer} of every partition. Thread-safe. */
 public final class PartitionClients implements AutoCloseable {
@@ -35,9 +38,16 @@ public final class PartitionClients implements AutoCloseable {
 
   /** Returns when every partition has stored its events of the history in {@code directory}. */
   public static void sendHistory(
-      Path directory, List<Message.PartitionAddress> addresses, int factCount) throws IOException {
-    try (PartitionClients clients = new PartitionClients(addresses, factCount)) {
-      HistorySplitter.splitHistory(directory, clients.partitioning, clients::sendFile);
+      Path directory, List<Message.PartitionAddress> addresses, Graph graph) throws IOException {
+    try (PartitionClients clients = new PartitionClients(addresses, graph.getFactCount())) {
+      // Only the coordinator has writes.
+      Supplier<EvidenceReaders> readers =
+          Suppliers.memoize(() -> new EvidenceReaders(graph, clients.partitioning));
+      HistorySplitter.splitHistory(
+          directory,
+          clients.partitioning,
+          evidence -> readers.get().findPartition(evidence),
+          clients::sendFile);
       for (Connection connection : clients.connections) {
         connection.exchangeMessages(new Message.Flush(), Message.Done.class);
       }

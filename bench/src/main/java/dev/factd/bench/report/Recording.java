@@ -1,6 +1,7 @@
 package dev.factd.bench.report;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Suppliers;
 import dev.factd.bench.graph.Dependents;
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.sample.AttemptSample;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The samples of a finished run, and the queries that several figures share. Immutable. */
@@ -47,6 +49,13 @@ final class Recording {
 
   /** Returns the digest of each evidence record just before {@code revision}. */
   IntToLongFunction getDigestsBefore(long revision) {
+    // Only a graph with switch_on needs them, and they cost a sort of all writes.
+    Supplier<Int2LongOpenHashMap> generations = Suppliers.memoize(() -> findGenerations(revision));
+    Graph graph = run.getGraph();
+    return evidence -> graph.computeEvidenceDigest(evidence, generations.get().get(evidence));
+  }
+
+  private Int2LongOpenHashMap findGenerations(long revision) {
     Int2LongOpenHashMap generations = new Int2LongOpenHashMap();
     run.getMeasurements().writes.stream()
         .filter(write -> write.isApplied() && write.revision() < revision)
@@ -55,8 +64,7 @@ final class Recording {
                 .thenComparingLong(Measurements.Write::generation))
         .forEach(
             write -> write.records().forEach(id -> generations.put((int) id, write.generation())));
-    Graph graph = run.getGraph();
-    return evidence -> graph.computeEvidenceDigest(evidence, generations.get(evidence));
+    return generations;
   }
 
   /**

@@ -2,7 +2,7 @@ package dev.factd.bench.run;
 
 import com.google.common.net.HostAndPort;
 import dev.factd.bench.client.Credentials;
-import dev.factd.bench.participant.ParticipantCommand;
+import dev.factd.bench.control.AddressConverter;
 import dev.factd.bench.workload.Workload;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +29,8 @@ public final class BenchOptions {
       names = "--endpoints",
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "Use this empty cluster instead of starting one. Node faults are skipped.")
+      description =
+          "Use this empty cluster instead of starting one. Node faults need 'factd bench node'.")
   public List<String> endpoints = List.of();
 
   @Mixin public Credentials credentials = new Credentials();
@@ -37,10 +38,10 @@ public final class BenchOptions {
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
-      converter = ParticipantCommand.AddressConverter.class,
+      converter = AddressConverter.class,
       description =
           "Start no workers, subscribers or load generators; accept them from 'factd bench join'"
-              + " on this address. Their faults are skipped.")
+              + " on this address.")
   public @Nullable HostAndPort listenAddress;
 
   @Option(

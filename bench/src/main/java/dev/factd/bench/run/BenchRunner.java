@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.factd.bench.control.Message;
 import dev.factd.bench.control.Role;
 import dev.factd.bench.report.Figures;
 import dev.factd.bench.report.Report;
@@ -74,8 +75,9 @@ public final class BenchRunner {
     boolean isConverged;
     CheckResult check = null;
     try (run) {
-      startProcesses();
+      long initialTermSum = startProcesses().sumTerms();
       long startTermSum = loadGraph().sumTerms();
+      figures.withObjectProperty("load").put("election_count", startTermSum - initialTermSum);
       if (run.getOptions().isPeak) {
         figures.set("peak", new PeakPhases(run).runPhases());
       } else {
@@ -116,7 +118,7 @@ public final class BenchRunner {
     return report;
   }
 
-  private void startProcesses() throws Exception {
+  private ClusterProgress startProcesses() throws Exception {
     if (run.hasLocalCluster()) {
       for (LocalNode node : run.getCluster().getNodes()) {
         run.printProgress(
@@ -135,6 +137,7 @@ public final class BenchRunner {
     if (run.getParticipants().isLocal()) {
       run.getParticipants().waitUntilAllStarted();
     }
+    return progress;
   }
 
   private ClusterProgress loadGraph() throws IOException, InterruptedException, TimeoutException {
@@ -147,6 +150,9 @@ public final class BenchRunner {
     run.printProgress("wrote the evidence in %.1f s", evidenceSeconds);
     // Remote participants may join while the evidence is written. The wait is not load time.
     run.getParticipants().waitUntilAllStarted();
+    if (!run.getNodes().isControllable()) {
+      run.printProgress("node faults are skipped unless every node runs under factd bench node");
+    }
     long factStartNanos = System.nanoTime();
     loader.loadFacts();
     double seconds = evidenceSeconds + (System.nanoTime() - factStartNanos) / 1e9;
@@ -170,12 +176,13 @@ public final class BenchRunner {
   }
 
   private void putResourceUsage() {
-    if (run.hasLocalCluster()) {
+    List<Message.NodeUsage> usages = run.getNodes().listUsages();
+    if (!usages.isEmpty()) {
       figures
           .withObjectProperty("servers")
           .put("cpu_s", Figures.round(run.sumServerCpuSeconds()))
-          .put("peak_rss_bytes", run.sumOverNodes(LocalNode::getPeakRssBytes))
-          .put("disk_bytes", run.sumOverNodes(LocalNode::getDiskBytes));
+          .put("peak_rss_bytes", usages.stream().mapToLong(Message.NodeUsage::peakRssBytes).sum())
+          .put("disk_bytes", usages.stream().mapToLong(Message.NodeUsage::diskBytes).sum());
     } else {
       figures.putNull("servers");
     }

@@ -1,9 +1,9 @@
 package dev.factd.bench.run;
 
+import dev.factd.bench.control.Message;
 import dev.factd.bench.report.Measurements;
 import dev.factd.client.FactdClient;
 import dev.factd.client.FactdException;
-import dev.factd.launcher.LocalNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -97,14 +97,15 @@ final class ClusterMonitor implements AutoCloseable {
       run.getMeasurements()
           .staleCounts
           .add(new Measurements.StaleCount(System.nanoTime(), progress.sumStaleFacts()));
-      if (run.hasLocalCluster()) {
+      List<Message.NodeUsage> usages = run.getNodes().listUsages();
+      if (!usages.isEmpty()) {
         run.getMeasurements()
             .resourceUsages
             .add(
                 new Measurements.ResourceUsage(
                     System.nanoTime(),
-                    run.sumOverNodes(node -> node.getProcess().getRssBytes()),
-                    run.sumOverNodes(LocalNode::getDiskBytes)));
+                    usages.stream().mapToLong(Message.NodeUsage::rssBytes).sum(),
+                    usages.stream().mapToLong(Message.NodeUsage::diskBytes).sum()));
       }
       printPeriodically("measurement", progress);
       Thread.sleep(TIMELINE_POLL_INTERVAL);
@@ -119,7 +120,19 @@ final class ClusterMonitor implements AutoCloseable {
   private void printPeriodically(String phase, ClusterProgress progress) {
     if (System.nanoTime() - lastPrintNanos >= PRINT_INTERVAL.toNanos()) {
       lastPrintNanos = System.nanoTime();
-      run.printProgress("%s: %s", phase, progress.formatCounts());
+      run.printProgress("%s: %s%s", phase, progress.formatCounts(), formatLargestUsage());
     }
+  }
+
+  /** Shows a node's approach to its limits while a long run can still be stopped. */
+  private String formatLargestUsage() {
+    List<Message.NodeUsage> usages = run.getNodes().listUsages();
+    return usages.isEmpty()
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            "; largest node: %,d MiB of memory, %,d MiB of disk",
+            usages.stream().mapToLong(Message.NodeUsage::rssBytes).max().orElseThrow() >> 20,
+            usages.stream().mapToLong(Message.NodeUsage::diskBytes).max().orElseThrow() >> 20);
   }
 }

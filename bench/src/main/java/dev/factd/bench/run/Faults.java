@@ -3,7 +3,9 @@ package dev.factd.bench.run;
 import com.google.common.base.Joiner;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.factd.bench.agent.ProcessControl;
 import dev.factd.bench.control.Message;
+import dev.factd.bench.control.ProcessAction;
 import dev.factd.bench.control.Role;
 import dev.factd.bench.report.Measurements;
 import dev.factd.bench.timing.Interval;
@@ -11,9 +13,8 @@ import dev.factd.bench.timing.Sleeps;
 import dev.factd.bench.workload.Event.NodeFault;
 import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.FaultKind;
-import dev.factd.launcher.JavaProcess;
 import dev.factd.launcher.LocalNode;
-import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.NodeInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -25,8 +26,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Injects faults into local processes. Each method blocks for the fault's duration, ends the fault,
- * and records it in the history and the measurements. Thread-safe; faults may overlap.
+ * Injects faults into the processes of a run. Each method blocks for the fault's duration, ends the
+ * fault, and records it in the history and the measurements. Thread-safe; faults may overlap.
  */
 public final class Faults {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -54,19 +55,21 @@ public final class Faults {
     return membership;
   }
 
-  /** ROLLBACK_NODE needs an earlier {@link LocalNode#saveDataDirectory}. */
+  /**
+   * WIPE_NODE needs a local cluster, and ROLLBACK_NODE also an earlier {@link
+   * LocalNode#saveDataDirectory}.
+   */
   public void injectNodeFault(NodeFault.Kind kind, int nodeId, FaultDuration duration)
       throws IOException, InterruptedException {
-    LocalNode node = run.getCluster().getNode(nodeId);
     String type = kind.name().toLowerCase(Locale.ROOT);
-    List<LocalNode> nodes = kind == NodeFault.Kind.KILL_ZONE ? listZoneNodes(node) : List.of(node);
-    List<Integer> nodeIds = nodes.stream().map(LocalNode::getId).toList();
+    List<Integer> nodeIds =
+        kind == NodeFault.Kind.KILL_ZONE ? listZoneNodes(nodeId) : List.of(nodeId);
     run.printProgress("%s %s %s", type, Joiner.on(',').join(nodeIds), duration);
     long startNanos = System.nanoTime();
     long endNanos =
         kind == NodeFault.Kind.PAUSE_NODE
-            ? pauseNode(node, duration)
-            : restartNodes(nodes, kind, duration);
+            ? pauseNode(nodeId, duration)
+            : restartNodes(nodeIds, kind, duration);
     recordRejoin(type, nodeIds, new Interval(startNanos, endNanos));
   }
 
@@ -88,14 +91,14 @@ public final class Faults {
     long signalNanos = System.nanoTime();
     // An overlapping pause waits, because its SIGCONT would falsify this window.
     synchronized (workerPauseLocks.computeIfAbsent(index, _ -> new Object())) {
-      JavaProcess process = run.getParticipants().getProcess(Role.WORKER, index);
-      process.pause();
+      ProcessControl process = run.getParticipants().getProcess(Role.WORKER, index);
+      process.applyAction(ProcessAction.PAUSE);
       long startNanos = System.nanoTime();
       duration.waitUntilEnd();
       if (process.isAlive()) {
         recordFault(FaultKind.WORKER_PAUSE, index, startNanos);
       }
-      process.resume();
+      process.applyAction(ProcessAction.RESUME);
     }
     run.getMeasurements()
         .workerPauses
@@ -136,7 +139,9 @@ public final class Faults {
     boolean hasRejoined = nodeIds.stream().allMatch(this::isReady);
     while (!hasRejoined && System.nanoTime() < deadlineNanos) {
       Thread.sleep(POLL_INTERVAL);
-      nodeIds.forEach(this::admitDirectoryIfBlocked);
+      if (run.hasLocalCluster()) {
+        nodeIds.forEach(this::admitDirectoryIfBlocked);
+      }
       hasRejoined = nodeIds.stream().allMatch(this::isReady);
     }
     run.getMeasurements()
@@ -194,47 +199,52 @@ public final class Faults {
   }
 
   private boolean isReady(int nodeId) {
-    LocalNode node = run.getCluster().getNode(nodeId);
-    return node.isRemoved() || node.fetchStatus().filter(NodeStatus::getIsReady).isPresent();
+    return run.getNodes().isReady(nodeId);
   }
 
   /** Returns the time at which the node was resumed. */
-  private long pauseNode(LocalNode node, FaultDuration duration)
+  private long pauseNode(int nodeId, FaultDuration duration)
       throws IOException, InterruptedException {
-    node.pause();
+    run.getNodes().applyAction(List.of(nodeId), ProcessAction.PAUSE);
     long startNanos = System.nanoTime();
     duration.waitUntilEnd();
-    recordOutage(FaultKind.NODE_PAUSE, node.getId(), startNanos);
-    node.resume();
+    recordOutage(FaultKind.NODE_PAUSE, nodeId, startNanos);
+    run.getNodes().applyAction(List.of(nodeId), ProcessAction.RESUME);
     return System.nanoTime();
   }
 
-  private List<LocalNode> listZoneNodes(LocalNode target) {
-    return run.getCluster().getMemberNodes().stream()
-        .filter(node -> node.getNodeInfo().getZone().equals(target.getNodeInfo().getZone()))
+  /** A node without a zone is alone in its own. */
+  private List<Integer> listZoneNodes(int nodeId) {
+    List<NodeInfo> members = run.getNodes().listMembers();
+    List<String> zones =
+        members.stream()
+            .filter(node -> node.getId() == nodeId && !node.getZone().isEmpty())
+            .map(NodeInfo::getZone)
+            .toList();
+    return members.stream()
+        .filter(node -> node.getId() == nodeId || zones.contains(node.getZone()))
+        .map(NodeInfo::getId)
         .toList();
   }
 
   /** Returns the time at which the last node was restarted. */
-  private long restartNodes(List<LocalNode> nodes, NodeFault.Kind kind, FaultDuration duration)
+  private long restartNodes(List<Integer> nodeIds, NodeFault.Kind kind, FaultDuration duration)
       throws IOException, InterruptedException {
-    nodes.forEach(node -> allowExit(node.getId()));
-    // A large process takes long to exit, and a zone fails at once.
-    nodes.forEach(node -> node.getProcess().sendKillSignal());
-    nodes.forEach(LocalNode::kill);
+    nodeIds.forEach(this::allowExit);
+    run.getNodes().applyAction(nodeIds, ProcessAction.KILL);
     long startNanos = System.nanoTime();
     FaultKind outageKind = FaultKind.DISK_LOSS;
     switch (kind) {
-      case WIPE_NODE -> nodes.getFirst().wipe();
-      case ROLLBACK_NODE -> nodes.getFirst().restoreDataDirectory();
+      case WIPE_NODE -> run.getCluster().getNode(nodeIds.getFirst()).wipe();
+      case ROLLBACK_NODE -> run.getCluster().getNode(nodeIds.getFirst()).restoreDataDirectory();
       default -> outageKind = FaultKind.NODE_DOWN;
     }
     duration.waitUntilEnd();
-    for (LocalNode node : nodes) {
-      recordOutage(outageKind, node.getId(), startNanos);
-      node.restart();
-      forbidExit(node.getId());
+    for (int nodeId : nodeIds) {
+      recordOutage(outageKind, nodeId, startNanos);
     }
+    run.getNodes().applyAction(nodeIds, ProcessAction.START);
+    nodeIds.forEach(this::forbidExit);
     return System.nanoTime();
   }
 

@@ -25,10 +25,11 @@ final class HistoryCollector {
   /** Ends the participants, and returns when all their files are in the history directory. */
   void collectAllFiles() throws IOException, InterruptedException, ExecutionException {
     requestAll(new Message.Stop());
+    run.finishNodeAgents();
     if (!participants.isLocal()) {
       requestAll(new Message.UploadFiles(true));
     }
-    requestAll(new Message.Finish());
+    finishParticipants();
   }
 
   /**
@@ -38,6 +39,7 @@ final class HistoryCollector {
   CheckResult checkOnWorkers() throws IOException, InterruptedException, ExecutionException {
     requestAll(new Message.Stop());
     run.getHistory().flush();
+    run.finishNodeAgents();
     run.printProgress("sending the history to the workers; the cluster is no longer needed");
     participants.requestAll(Role.WORKER, new Message.OpenPartition());
     List<ParticipantLink> workers = participants.listLinks(Role.WORKER);
@@ -47,8 +49,7 @@ final class HistoryCollector {
         participants.startRequests(ALL_ROLES, new Message.SendHistory(addresses));
     CompletableFuture<Long> uploaded =
         participants.startRequests(ALL_ROLES, new Message.UploadFiles(false));
-    PartitionClients.sendHistory(
-        run.getHistoryDirectory(), addresses, run.getGraph().getFactCount());
+    PartitionClients.sendHistory(run.getHistoryDirectory(), addresses, run.getGraph());
     sent.get();
     run.printProgress("checking the history on %d workers", workers.size());
     CompletableFuture<Long> checked =
@@ -57,10 +58,15 @@ final class HistoryCollector {
         Checker.checkEvidenceOnly(run.getHistoryDirectory(), run.getGraph());
     checked.get();
     uploaded.get();
-    requestAll(new Message.Finish());
+    finishParticipants();
     return workers.stream()
         .map(ParticipantLink::getPartitionResult)
         .reduce(evidenceResult, CheckResult::combine);
+  }
+
+  private void finishParticipants() throws IOException, InterruptedException, ExecutionException {
+    requestAll(new Message.Finish());
+    participants.finishAgents();
   }
 
   private void requestAll(Message.Request request)

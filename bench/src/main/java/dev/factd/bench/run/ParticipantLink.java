@@ -12,16 +12,19 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The coordinator's side of one participant's connection. Any thread may send; the connection's
- * receiver thread owns the clock offsets.
+ * The coordinator's side of the connection of a participant or an agent. Any thread may send; the
+ * connection's receiver thread owns the clock offsets.
  */
 final class ParticipantLink {
   /** The offset is the minimum over this many heartbeats, so it follows drift and clock steps. */
   private static final int OFFSET_WINDOW_SIZE = 40;
+
+  interface MessageListener {
+    void acceptMessage(Message message) throws IOException;
+  }
 
   private final String name;
   private final Connection connection;
@@ -72,28 +75,38 @@ final class ParticipantLink {
         new Message.ClockOffset(Arrays.stream(recentOffsetNanos).min().orElseThrow()));
   }
 
-  /** Returns after {@link #close}, and throws if the connection ends otherwise. */
-  void receiveMessages(
-      Consumer<Message.KnownNotices> noticeListener, Consumer<String> failureListener)
-      throws IOException {
+  /**
+   * Returns after {@link #close}, and throws if the connection ends otherwise. {@code listener}
+   * gets the messages that this class does not handle.
+   */
+  void receiveMessages(MessageListener listener) throws IOException {
     try {
       while (true) {
         switch (connection.receiveMessage()) {
           case Message.Done done -> completeRequest(done.count());
           case Message.Heartbeat heartbeat -> updateClockOffset(heartbeat.sendNanos());
-          case Message.KnownNotices notices -> noticeListener.accept(notices);
-          case Message.LookupFailure failure -> failureListener.accept(failure.cause());
           case Message.FileChunk chunk -> appendChunk(chunk);
           case Message.PartitionAddress address -> partitionAddress = address;
           case Message.PartitionResult verdict -> partitionResult = verdict.result();
-          case Message other ->
-              throw new IOException("unexpected message " + other.getClass().getSimpleName());
+          case Message other -> listener.acceptMessage(other);
         }
       }
     } catch (IOException e) {
       if (!isClosed) {
         throw e;
       }
+    }
+  }
+
+  static IOException createUnexpectedMessageException(Message message) {
+    return new IOException("unexpected message " + message.getClass().getSimpleName());
+  }
+
+  /** Has an agent kill its children and exit. */
+  synchronized void finishAgent() throws IOException {
+    if (!isClosed) {
+      expectDisconnection();
+      connection.sendMessage(new Message.Finish());
     }
   }
 

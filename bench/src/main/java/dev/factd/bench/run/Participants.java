@@ -1,21 +1,26 @@
 package dev.factd.bench.run;
 
+import com.google.common.util.concurrent.RateLimiter;
+import dev.factd.bench.agent.ChildProcess;
+import dev.factd.bench.agent.ProcessControl;
 import dev.factd.bench.control.Connection;
 import dev.factd.bench.control.Message;
+import dev.factd.bench.control.ProcessAction;
 import dev.factd.bench.control.Role;
 import dev.factd.bench.participant.ParticipantCommand;
 import dev.factd.bench.workload.Event;
 import dev.factd.launcher.JavaProcess;
 import java.io.IOException;
 import java.net.Socket;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
@@ -23,21 +28,22 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The workers, subscribers and load generators of a run. Local ones are child processes, and remote
- * ones are started by the operator; all connect to the same control socket. Thread-safe.
+ * The workers, subscribers and load generators of a run. They are child processes of this one or of
+ * agents, and all connect to the same control socket. Thread-safe.
  */
 public final class Participants implements AutoCloseable {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
-
   // Hints for every participant of a large run would saturate the coordinator's link.
   private static final int WORKERS_PER_REVISION = 8;
   private static final int GENERATORS_PER_NOTICE = 2;
+  private static final double ANNOUNCED_REVISIONS_PER_SECOND = 200;
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   /** One participant, across restarts. */
   private static final class Member {
     final Role role;
     final int index;
-    volatile @Nullable JavaProcess process;
+    volatile @Nullable ProcessControl process;
     volatile @Nullable ParticipantLink link;
     volatile CompletableFuture<Long> configured = new CompletableFuture<>();
 
@@ -54,6 +60,8 @@ public final class Participants implements AutoCloseable {
   private final Run run;
   private final ControlListener listener;
   private final List<Member> members = new ArrayList<>();
+  private final List<ParticipantLink> agents = new CopyOnWriteArrayList<>();
+  private final RateLimiter revisionLimiter = RateLimiter.create(ANNOUNCED_REVISIONS_PER_SECOND);
   private final @Nullable WorkerProxy workerProxy;
   private Message.Settings settings;
 
@@ -79,7 +87,7 @@ public final class Participants implements AutoCloseable {
     return Objects.requireNonNull(workerProxy);
   }
 
-  /** Returns whether this run starts the participants, and so can pause and kill them. */
+  /** Returns whether the participants are children of this process. */
   public boolean isLocal() {
     return run.getOptions().listenAddress == null;
   }
@@ -88,12 +96,11 @@ public final class Participants implements AutoCloseable {
     return (int) findMembers(role).count();
   }
 
-  /** Returns the newest process of a local participant. */
-  public JavaProcess getProcess(Role role, int index) {
+  ProcessControl getProcess(Role role, int index) {
     return Objects.requireNonNull(getMember(role, index).process);
   }
 
-  /** Sends SIGKILL to a local participant. Does nothing if it was already killed. */
+  /** Sends SIGKILL to a participant. Does nothing if it was already killed. */
   public synchronized void killProcess(Role role, int index) throws IOException {
     Member member = getMember(role, index);
     ParticipantLink link = member.link;
@@ -101,7 +108,7 @@ public final class Participants implements AutoCloseable {
       link.expectDisconnection();
     }
     member.configured.complete(0L);
-    getProcess(role, index).kill();
+    getProcess(role, index).applyAction(ProcessAction.KILL);
     if (link != null) {
       link.close();
     }
@@ -114,13 +121,13 @@ public final class Participants implements AutoCloseable {
     synchronized (this) {
       if (!getProcess(role, index).isAlive()) {
         member.configured = new CompletableFuture<>();
-        startProcess(member);
+        getProcess(role, index).applyAction(ProcessAction.START);
       }
     }
     waitUntilConfigured(member);
   }
 
-  /** Starts the local participants, or lets remote ones join. */
+  /** Starts the local participants, or lets agents join. */
   void startAll() throws IOException {
     listener.start(this::serveConnection);
     if (workerProxy != null) {
@@ -128,7 +135,7 @@ public final class Participants implements AutoCloseable {
     }
     if (isLocal()) {
       for (Member member : members) {
-        startProcess(member);
+        startLocalProcess(member);
       }
     } else {
       run.printProgress(
@@ -189,19 +196,28 @@ public final class Participants implements AutoCloseable {
 
   /** Tells remote participants of an acknowledged write. Never blocks. */
   void announceRevision(long revision) {
-    if (!isLocal()) {
+    if (!isLocal() && revisionLimiter.tryAcquire()) {
       Message hint = new Message.KnownRevision(revision);
       offerHints(Role.LOAD, hint, Integer.MAX_VALUE);
       offerHints(Role.WORKER, hint, WORKERS_PER_REVISION);
     }
   }
 
-  /** Returns the CPU time of the newest local processes of a role. */
+  /** Returns the CPU time of the local processes of a role. */
   double sumCpuSeconds(Role role) {
     return findMembers(role)
-        .flatMap(member -> Stream.ofNullable(member.process))
-        .mapToDouble(JavaProcess::getCpuSeconds)
+        .mapToDouble(each -> each.process instanceof ChildProcess child ? child.getCpuSeconds() : 0)
         .sum();
+  }
+
+  /** Requires that the participants have finished. */
+  void finishAgents() throws IOException {
+    for (Role role : Role.values()) {
+      listLinks(role).forEach(ParticipantLink::expectDisconnection);
+    }
+    for (ParticipantLink agent : agents) {
+      agent.finishAgent();
+    }
   }
 
   /** Sends a request to all of these roles. The future completes with the sum of the counts. */
@@ -226,10 +242,12 @@ public final class Participants implements AutoCloseable {
       if (link != null) {
         link.close();
       }
-      JavaProcess process = member.process;
-      if (process != null) {
-        process.kill();
+      if (member.process instanceof ChildProcess child) {
+        child.close();
       }
+    }
+    for (ParticipantLink agent : agents) {
+      agent.close();
     }
   }
 
@@ -287,31 +305,30 @@ public final class Participants implements AutoCloseable {
         .forEach(link -> link.offerHint(hint));
   }
 
-  private void startProcess(Member member) throws IOException {
-    Path logFile = run.getDirectory().resolve(member.getName() + ".log");
-    member.process =
-        JavaProcess.builder(ParticipantCommand.class.getName(), logFile)
-            .addJvmOptions(run.getOptions().participantJvmOptions)
-            .addJvmOptions(
-                workerProxy != null && member.role == Role.WORKER
-                    ? workerProxy.listJvmOptions()
-                    : List.of())
-            .addArguments(member.role.toString(), "--coordinator", listener.getAddress().toString())
-            .addArguments(run.getOptions().credentials.listArguments())
-            .addArguments("--index", Integer.toString(member.index))
-            .addArguments("--history-directory", run.getHistoryDirectory().toString())
-            .start();
+  private void startLocalProcess(Member member) throws IOException {
+    JavaProcess.Builder builder =
+        ParticipantCommand.describeProcess(
+                member.role,
+                member.index,
+                listener.getAddress(),
+                run.getOptions().credentials,
+                run.getDirectory(),
+                run.getHistoryDirectory())
+            .addJvmOptions(run.getOptions().participantJvmOptions);
+    if (workerProxy != null && member.role == Role.WORKER) {
+      builder.addJvmOptions(workerProxy.listJvmOptions());
+    }
+    ChildProcess child = new ChildProcess(builder);
+    member.process = child;
+    child.applyAction(ProcessAction.START);
   }
 
   private void waitUntilConfigured(Member member) throws IOException, InterruptedException {
-    while (true) {
-      synchronized (this) {
-        JavaProcess process = member.process;
-        if (member.configured.isDone()) {
-          return;
-        }
-        if (process != null && !process.isAlive()) {
-          throw new IOException(member.getName() + " has exited:\n" + process.readLogTail());
+    while (!member.configured.isDone()) {
+      if (member.process instanceof ChildProcess child) {
+        Optional<String> failure = child.pollFailure();
+        if (failure.isPresent()) {
+          throw new IOException(member.getName() + " " + failure.get());
         }
       }
       Thread.sleep(POLL_INTERVAL);
@@ -320,45 +337,101 @@ public final class Participants implements AutoCloseable {
 
   private void serveConnection(Socket socket) throws IOException {
     try (Connection connection = new Connection(socket)) {
-      Member member;
+      Message first;
       try {
-        member = admitParticipant(connection, connection.receiveMessage());
+        first = connection.receiveMessage();
       } catch (IOException e) {
         run.printProgress("refused %s: %s", socket.getRemoteSocketAddress(), e);
         return;
       }
-      ParticipantLink link = member.link;
-      try {
-        if (link != null) {
-          link.receiveMessages(
-              notices -> offerHints(Role.LOAD, notices, GENERATORS_PER_NOTICE),
-              cause -> run.printProgress("%s: refused: %s", member.getName(), cause));
-        }
-      } catch (IOException e) {
-        JavaProcess process = member.process;
-        throw new IOException(
-            "%s has disconnected (%s)\n%s"
-                .formatted(member.getName(), e, process == null ? "" : process.readLogTail()),
-            e);
+      switch (first) {
+        case Message.Hello hello -> serveParticipant(connection, hello);
+        case Message.OfferParticipants offer -> serveAgent(connection, offer);
+        case Message.OfferNode offer when run.getNodes() instanceof RemoteNodes nodes ->
+            nodes.serveAgent(connection, offer.nodeId());
+        default -> refuseConnection(connection, "no " + first.getClass().getSimpleName());
       }
     }
   }
 
-  private synchronized Member admitParticipant(Connection connection, Message first)
-      throws IOException {
-    if (!(first instanceof Message.Hello hello)) {
-      throw new IOException("the first message is not Hello");
+  private void refuseConnection(Connection connection, String need) {
+    run.printProgress("refused a process: the run needs %s", need);
+    try {
+      connection.sendMessage(new Message.Refusal("The run needs " + need));
+    } catch (IOException _) {
+      // The process has ended already, as one that was killed during its start.
     }
+  }
+
+  private void serveAgent(Connection connection, Message.OfferParticipants offer)
+      throws IOException {
+    var agent = new ParticipantLink("agent", connection, run.getHistoryDirectory());
+    if (!assignMembers(agent, offer)) {
+      refuseConnection(connection, "no further " + offer.role() + " process");
+      return;
+    }
+    try {
+      agent.receiveMessages(
+          message -> {
+            throw message instanceof Message.ProcessFailure failure
+                ? new IOException(offer.role() + "-" + failure.index() + " " + failure.cause())
+                : ParticipantLink.createUnexpectedMessageException(message);
+          });
+    } finally {
+      agent.expectDisconnection();
+    }
+  }
+
+  /** Returns false if every member of the role has a process already. */
+  private synchronized boolean assignMembers(ParticipantLink agent, Message.OfferParticipants offer)
+      throws IOException {
+    List<Member> assigned =
+        findMembers(offer.role())
+            .filter(member -> !isLocal() && member.process == null)
+            .limit(Math.max(0, offer.processCount()))
+            .toList();
+    for (Member member : assigned) {
+      RemoteProcess process = new RemoteProcess(agent, member.index);
+      member.process = process;
+      var _ = process.startAction(ProcessAction.START);
+    }
+    return !assigned.isEmpty() && agents.add(agent);
+  }
+
+  private void serveParticipant(Connection connection, Message.Hello hello) throws IOException {
+    ParticipantLink link = admitParticipant(connection, hello);
+    if (link == null) {
+      refuseConnection(connection, "no further " + hello.role() + " process");
+      return;
+    }
+    Member member = getMember(hello.role(), hello.index());
+    try {
+      link.receiveMessages(
+          message -> {
+            switch (message) {
+              case Message.KnownNotices _ -> offerHints(Role.LOAD, message, GENERATORS_PER_NOTICE);
+              case Message.LookupFailure failure ->
+                  run.printProgress("%s: refused: %s", member.getName(), failure.cause());
+              default -> throw ParticipantLink.createUnexpectedMessageException(message);
+            }
+          });
+    } catch (IOException e) {
+      String logTail = member.process instanceof ChildProcess child ? child.readLogTail() : "";
+      throw new IOException(
+          "%s has disconnected (%s)\n%s".formatted(member.getName(), e, logTail), e);
+    }
+  }
+
+  private synchronized @Nullable ParticipantLink admitParticipant(
+      Connection connection, Message.Hello hello) throws IOException {
     Member member =
         findMembers(hello.role())
             .filter(each -> each.link == null && !each.configured.isDone())
-            .filter(each -> !isLocal() || each.index == hello.index())
+            .filter(each -> each.process != null && each.index == hello.index())
             .findFirst()
             .orElse(null);
     if (member == null) {
-      String cause = "The run needs no further " + hello.role() + " process";
-      connection.sendMessage(new Message.Refusal(cause));
-      throw new IOException(cause);
+      return null;
     }
     var link = new ParticipantLink(member.getName(), connection, run.getHistoryDirectory());
     if (!isLocal()) {
@@ -367,7 +440,7 @@ public final class Participants implements AutoCloseable {
     CompletableFuture<Long> configured = member.configured;
     var _ = link.sendRequest(createConfiguration(member)).thenAccept(configured::complete);
     member.link = link;
-    return member;
+    return link;
   }
 
   private Message.Configure createConfiguration(Member member) {

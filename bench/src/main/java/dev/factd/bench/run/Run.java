@@ -2,6 +2,7 @@ package dev.factd.bench.run;
 
 import com.google.common.io.Closer;
 import com.google.errorprone.annotations.FormatMethod;
+import dev.factd.bench.control.Message;
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.report.MeasuredRun;
 import dev.factd.bench.report.Measurements;
@@ -10,7 +11,6 @@ import dev.factd.bench.workload.Workload;
 import dev.factd.checker.history.HistoryWriter;
 import dev.factd.client.ClientOptions;
 import dev.factd.launcher.LocalCluster;
-import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.Topology;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -26,7 +26,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +50,7 @@ public final class Run implements MeasuredRun, AutoCloseable {
   private final long creationNanos = System.nanoTime();
   private final HistoryWriter history;
   private final @Nullable LocalCluster cluster;
+  private final Nodes nodes;
   private final Participants participants;
   private final EvidenceWriter writer;
   private final ClusterMonitor monitor;
@@ -75,6 +75,7 @@ public final class Run implements MeasuredRun, AutoCloseable {
       resources.register(history::close);
       participants = new Participants(this);
       cluster = options.endpoints.isEmpty() ? startCluster() : null;
+      nodes = cluster == null ? resources.register(new RemoteNodes(this)) : new LocalNodes(cluster);
       resources.register(participants::close);
       resources.register(probes::close);
       writer = new EvidenceWriter(this);
@@ -244,16 +245,20 @@ public final class Run implements MeasuredRun, AutoCloseable {
     window = value;
   }
 
-  /** Returns 0 without a local cluster. */
-  double sumServerCpuSeconds() {
-    return cluster == null
-        ? 0
-        : cluster.getNodes().stream().mapToDouble(LocalNode::getCpuSeconds).sum();
+  Nodes getNodes() {
+    return nodes;
   }
 
-  /** Returns 0 without a local cluster. */
-  long sumOverNodes(ToLongFunction<LocalNode> getValue) {
-    return cluster == null ? 0 : cluster.getNodes().stream().mapToLong(getValue).sum();
+  /** Ends the nodes that agents run. */
+  void finishNodeAgents() throws IOException {
+    if (nodes instanceof RemoteNodes remoteNodes) {
+      remoteNodes.finishAgents();
+    }
+  }
+
+  /** Returns 0 unless the nodes are local or have agents. */
+  double sumServerCpuSeconds() {
+    return nodes.listUsages().stream().mapToDouble(Message.NodeUsage::cpuSeconds).sum();
   }
 
   private synchronized void reportFailure(Throwable cause) {

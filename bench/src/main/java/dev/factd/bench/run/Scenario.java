@@ -13,6 +13,7 @@ import dev.factd.bench.workload.Event;
 import dev.factd.bench.workload.Workload;
 import dev.factd.bench.workload.WorkloadException;
 import dev.factd.launcher.LocalNode;
+import dev.factd.protocol.NodeInfo;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -190,7 +191,7 @@ final class Scenario {
   private void runEvent(int eventIndex) throws Exception {
     Event event = workload.events().get(eventIndex);
     if (!canControlTarget(event)) {
-      run.printProgress("skipped events[%d]: its target is not a local process", eventIndex);
+      run.printProgress("skipped events[%d]: this run does not control its target", eventIndex);
       run.getMeasurements().skippedEvents.add(event);
       return;
     }
@@ -207,7 +208,7 @@ final class Scenario {
       case Event.NodeFault fault ->
           faults.injectNodeFault(
               fault.kind(),
-              resolveNode(fault.target(), random).getId(),
+              resolveTargets(List.of(fault.target()), random).getFirst(),
               toDuration(fault.durationSeconds()));
       case Event.Partition partition ->
           faults.partitionNodes(
@@ -242,15 +243,18 @@ final class Scenario {
 
   private boolean canControlTarget(Event event) {
     return switch (event) {
-      case Event.NodeFault _,
-          Event.Partition _,
+      case Event.NodeFault fault ->
+          switch (fault.kind()) {
+            case WIPE_NODE, ROLLBACK_NODE -> run.hasLocalCluster();
+            case KILL_NODE, KILL_ZONE, PAUSE_NODE -> run.getNodes().isControllable();
+          };
+      case Event.Partition _,
           Event.CutLink _,
           Event.SlowNode _,
           Event.AddNode _,
           Event.RemoveNode _ ->
           run.hasLocalCluster();
       case Event.IsolateWorkers _ -> run.hasLocalCluster() && run.getParticipants().isLocal();
-      case Event.WorkerFault _, Event.StopSubscriber _ -> run.getParticipants().isLocal();
       default -> true;
     };
   }
@@ -344,9 +348,10 @@ final class Scenario {
         case RANDOM -> randomCount++;
       }
     }
-    List<Integer> candidates = shuffleIndexes(run.getCluster().getNodes().size(), random);
+    List<Integer> memberIds = run.getNodes().listMembers().stream().map(NodeInfo::getId).toList();
+    List<Integer> candidates = shuffleIndexes(Collections.max(memberIds) + 1, random);
     candidates.removeAll(nodeIds);
-    candidates.removeIf(nodeId -> run.getCluster().getNode(nodeId).isRemoved());
+    candidates.retainAll(memberIds);
     nodeIds.addAll(candidates.subList(0, Math.min(randomCount, candidates.size())));
     return nodeIds.stream().distinct().toList();
   }

@@ -5,20 +5,22 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.BitSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
 /**
  * Splits a history into the files that each partition's checker needs: the events of its facts, and
- * every event that determines the evidence at some revision or describes the run.
+ * every event that determines their evidence at some revision or describes the run.
  */
 public final class HistorySplitter {
-  private static final int ALL_PARTITIONS = -1;
-  private static final int NO_PARTITION = -2;
+  public static final int ALL_PARTITIONS = -1;
+  public static final int NO_PARTITION = -2;
   private static final int PAYLOAD_OFFSET = Format.FILE_HEADER_BYTES + Format.BLOCK_HEADER_BYTES;
 
   /** A history file of one block. Owned by one thread. */
@@ -47,27 +49,49 @@ public final class HistorySplitter {
 
   private final Partitioning partitioning;
   private final ObjIntConsumer<byte[]> sink;
-  private final Set<Integer> writtenRecords = ConcurrentHashMap.newKeySet();
+  private final IntUnaryOperator findReader;
+  private final BitSet writtenRecords = new BitSet();
   private final AtomicBoolean hasFinalEvidence = new AtomicBoolean();
 
-  private HistorySplitter(Partitioning partitioning, ObjIntConsumer<byte[]> sink) {
+  private HistorySplitter(
+      Partitioning partitioning, IntUnaryOperator findReader, ObjIntConsumer<byte[]> sink) {
     this.partitioning = partitioning;
+    this.findReader = findReader;
     this.sink = sink;
   }
 
   /**
    * Passes whole history files, each with its partition, to {@code sink} on many threads. A
    * record's writes and final state must be in the same {@code directory}.
+   *
+   * @param findReader maps an evidence id to the only partition whose facts can have it in their
+   *     closures, or to {@link #ALL_PARTITIONS} or {@link #NO_PARTITION}
    */
   public static void splitHistory(
-      Path directory, Partitioning partitioning, ObjIntConsumer<byte[]> sink) throws IOException {
-    HistorySplitter splitter = new HistorySplitter(partitioning, sink);
+      Path directory,
+      Partitioning partitioning,
+      IntUnaryOperator findReader,
+      ObjIntConsumer<byte[]> sink)
+      throws IOException {
+    HistorySplitter splitter = new HistorySplitter(partitioning, findReader, sink);
     try (History history = new History(directory)) {
-      splitter.routeEvents(history, splitter::routeEvent);
+      splitter.routeEvents(history, splitter::createEventRouter);
       if (splitter.hasFinalEvidence.get()) {
-        splitter.routeEvents(history, splitter::routeFinalEvidence);
+        splitter.routeEvents(history, () -> splitter::routeFinalEvidence);
       }
     }
+  }
+
+  /** Every partition needs the first acknowledgement of each revision, as a bound for reads. */
+  private ToIntFunction<Event> createEventRouter() {
+    AtomicLong maxRevision = new AtomicLong();
+    return event -> {
+      int partition = routeEvent(event);
+      return event instanceof Event.Write write
+              && maxRevision.getAndAccumulate(write.revision(), Math::max) < write.revision()
+          ? ALL_PARTITIONS
+          : partition;
+    };
   }
 
   private int routeEvent(Event event) {
@@ -75,8 +99,10 @@ public final class HistorySplitter {
       case Event.FactEvent factEvent -> getOwner(factEvent.fact());
 
       case Event.Write write -> {
-        writtenRecords.add(write.evidence());
-        yield ALL_PARTITIONS;
+        synchronized (writtenRecords) {
+          writtenRecords.set(write.evidence());
+        }
+        yield findReader.applyAsInt(write.evidence());
       }
       case Event.FinalEvidence _ -> {
         hasFinalEvidence.setOpaque(true);
@@ -89,8 +115,8 @@ public final class HistorySplitter {
 
   /** The final state of a record that was only loaded adds nothing to its timeline. */
   private int routeFinalEvidence(Event event) {
-    return event instanceof Event.FinalEvidence state && writtenRecords.contains(state.evidence())
-        ? ALL_PARTITIONS
+    return event instanceof Event.FinalEvidence state && writtenRecords.get(state.evidence())
+        ? findReader.applyAsInt(state.evidence())
         : NO_PARTITION;
   }
 
@@ -98,8 +124,8 @@ public final class HistorySplitter {
     return partitioning.getRangeOwner(partitioning.getRange(fact));
   }
 
-  private void routeEvents(History history, ToIntFunction<Event> router) {
-    history.listChunks().parallelStream().forEach(chunk -> routeChunk(chunk, router));
+  private void routeEvents(History history, Supplier<ToIntFunction<Event>> createRouter) {
+    history.listChunks().parallelStream().forEach(chunk -> routeChunk(chunk, createRouter.get()));
   }
 
   private void routeChunk(History.Chunk chunk, ToIntFunction<Event> router) {

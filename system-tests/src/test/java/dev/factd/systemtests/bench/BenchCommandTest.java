@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -199,7 +200,7 @@ class BenchCommandTest {
 
       assertThat(report.get("constrained_lookup_count").asLong()).isPositive();
       assertThat(report.at("/storms/0/recovery_ms").asDouble()).isPositive();
-      assertThat(report.get("skipped_event_count").asInt()).isEqualTo(4);
+      assertThat(report.get("skipped_event_count").asInt()).as("the node faults").isEqualTo(2);
       for (JavaProcess participant : participants) {
         assertThat(participant.waitForExit(Duration.ofMinutes(1))).isTrue();
         assertThat(participant.getExitCode()).as(participant.readLogTail()).isZero();
@@ -208,6 +209,63 @@ class BenchCommandTest {
       assertThat(output.toString()).contains("The cluster must be empty");
     } finally {
       participants.forEach(JavaProcess::close);
+    }
+  }
+
+  @Test
+  void agentsKillAZoneAndWorkersWhilePerItemEvidenceChanges() throws Exception {
+    List<JavaProcess> agents = new ArrayList<>();
+    try (PortReservation ports = PortReservation.reserveAny(7)) {
+      String address = "127.0.0.1:" + (ports.getBasePort() + 6);
+      List<String> endpoints = new ArrayList<>();
+      List<String> nodes = new ArrayList<>();
+      for (int id = 0; id < 3; id++) {
+        endpoints.add("127.0.0.1:" + (ports.getBasePort() + id));
+        nodes.add(
+            String.format(
+                Locale.ROOT,
+                "%d=%s:%d/z%d",
+                id,
+                endpoints.get(id),
+                ports.getBasePort() + 3 + id,
+                id));
+      }
+      for (int id = 0; id < 3; id++) {
+        agents.add(
+            JavaProcess.builder(Main.class.getName(), directory.resolve("agents.log"))
+                .addArguments("bench", "node", "--coordinator", address, "--node-id=" + id)
+                .addArguments("--data-directory=" + directory.resolve("node-" + id))
+                .addArguments("--log-file=" + directory.resolve("node-" + id + ".log"))
+                .addArguments("--", "--auto-init", "--nodes=" + String.join(",", nodes))
+                .start());
+      }
+      for (String role : List.of("worker", "subscriber", "load")) {
+        agents.add(
+            JavaProcess.builder(Main.class.getName(), directory.resolve("agents.log"))
+                .addArguments("bench", "join", role, "--coordinator", address, "--count=2")
+                .addArguments("--work-directory=" + directory)
+                .start());
+      }
+
+      JsonNode report =
+          runSuccessfully(
+              Path.of(Resources.getResource(BenchCommandTest.class, "zone-loss.json").toURI()),
+              "--endpoints=" + String.join(",", endpoints),
+              "--listen=" + address,
+              "--check-on-workers");
+
+      assertThat(report.get("skipped_event_count").asInt()).isZero();
+      assertThat(report.at("/faults/0/type").asText()).isEqualTo("kill_zone");
+      assertThat(report.at("/faults/0/nodes")).hasSize(1);
+      assertThat(report.at("/faults/0/rejoin_ms").asDouble()).isPositive();
+      assertThat(report.at("/writes/by_family/stock/notice_p99_ms").asDouble()).isPositive();
+      assertThat(report.at("/servers/disk_bytes").asLong()).isPositive();
+      for (JavaProcess agent : agents) {
+        assertThat(agent.waitForExit(Duration.ofMinutes(1))).isTrue();
+        assertThat(agent.getExitCode()).as(agent.readLogTail()).isZero();
+      }
+    } finally {
+      agents.forEach(JavaProcess::close);
     }
   }
 
