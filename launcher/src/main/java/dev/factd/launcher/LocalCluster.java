@@ -129,14 +129,22 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Runs the nodes of a built checkout or an unpacked release. Null selects this build. */
     public Builder setServerBuild(@Nullable Path value) {
+      serverBuild = checkBuild(value);
+      return this;
+    }
+
+    @Nullable Path getServerBuild() {
+      return serverBuild;
+    }
+
+    static @Nullable Path checkBuild(@Nullable Path value) {
       checkArgument(
           value == null
               || Files.isDirectory(value.resolve("lib"))
               || Files.isDirectory(value.resolve("cli/target/lib")),
           "%s is neither an unpacked release nor a checkout that bin/factd has built",
           value);
-      serverBuild = value;
-      return this;
+      return value;
     }
 
     /** Adds flags of {@code factd server}, such as {@code "--replicas", "3"}. */
@@ -268,11 +276,11 @@ public final class LocalCluster implements AutoCloseable {
                       ? "--nodes=" + nodeAddresses
                       : "--address=" + node.getAddress())
               .addArguments(serverArguments);
-      if (serverBuild != null) {
+      if (node.getBuild() != null) {
         process.setVariable(
             "CLASSPATH",
             "%1$s/lib/*:%1$s/cli/target/factd-cli.jar:%1$s/cli/target/lib/*"
-                .formatted(serverBuild));
+                .formatted(node.getBuild()));
       }
       if (isHttpEnabled) {
         process.addArguments("--http-port", Integer.toString(ports.getHttpPort(nodeId)));

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}: its process, its files and its faults. Thread-safe. */
 public final class LocalNode {
@@ -35,6 +36,7 @@ public final class LocalNode {
   private final List<JavaProcess> processes = new CopyOnWriteArrayList<>();
 
   private volatile boolean isRemoved;
+  private volatile @Nullable Path build;
 
   LocalNode(int id, PortBlock ports, LocalCluster.Builder cluster) throws IOException {
     this.id = id;
@@ -45,6 +47,7 @@ public final class LocalNode {
     logFile = directory.resolve("node-" + id + ".log");
     faultFile = new FaultFile(directory.resolve("faults-" + id + ".properties"));
     this.cluster = cluster;
+    build = cluster.getServerBuild();
     statusOptions =
         cluster.createClientOptions(getEndpoint()).withPinned(true).withTimeout(STATUS_TIMEOUT);
   }
@@ -107,6 +110,15 @@ public final class LocalNode {
   public void markRemoved() {
     cluster.hasRemovedNode = true;
     isRemoved = true;
+  }
+
+  /** Like {@link LocalCluster.Builder#setServerBuild}, for this node's later processes. */
+  public void setBuild(@Nullable Path value) {
+    build = LocalCluster.Builder.checkBuild(value);
+  }
+
+  @Nullable Path getBuild() {
+    return build;
   }
 
   public boolean isRemoved() {

@@ -38,12 +38,14 @@ final class Scenario {
   private final Run run;
   private final Workload workload;
   private final Graph graph;
+  private final RollingRestarts rollingRestarts;
   private final Map<String, Integer> functionVersions = new HashMap<>();
 
   Scenario(Run run) {
     this.run = run;
     workload = run.getWorkload();
     graph = run.getGraph();
+    rollingRestarts = new RollingRestarts(run);
   }
 
   /** Throws {@link WorkloadException} for an event that cannot run on the workload's cluster. */
@@ -235,6 +237,7 @@ final class Scenario {
       case Event.RolloutFunction rollout -> rollOutFunction(rollout);
       case Event.StopSubscriber stop ->
           faults.stopSubscriber(stop.index(), toDuration(stop.durationSeconds()));
+      case Event.RestartNodes restart -> rollingRestarts.restartNodes(restart);
       case Event.AddNode _ -> faults.getMembership().addNode(run.getCluster().startNewNode());
       case Event.RemoveNode removal ->
           faults.getMembership().removeNode(resolveNode(removal.target(), random));
@@ -251,6 +254,7 @@ final class Scenario {
       case Event.Partition _,
           Event.CutLink _,
           Event.SlowNode _,
+          Event.RestartNodes _,
           Event.AddNode _,
           Event.RemoveNode _ ->
           run.hasLocalCluster();

@@ -1,6 +1,8 @@
 package dev.factd.bench.workload;
 
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of a workload's {@code events}. */
 public sealed interface Event {
@@ -78,6 +80,12 @@ public sealed interface Event {
   record UpgradeFunction(double atSeconds, String facts) implements Event {}
 
   record RolloutFunction(double atSeconds, String facts) implements Event {}
+
+  /**
+   * Restarts the nodes one at a time, on {@code build} or else on the build of their first start.
+   */
+  record RestartNodes(double atSeconds, @Nullable Path build, boolean shouldFinalize)
+      implements Event {}
 
   /** Adds a node to the cluster. */
   record AddNode(double atSeconds) implements Event {}

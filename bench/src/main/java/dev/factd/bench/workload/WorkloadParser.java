@@ -346,6 +346,16 @@ public final class WorkloadParser {
         requireEventFields(field, "facts");
         yield new Event.RolloutFunction(at, field.get("facts").readChoice(factCounts.keySet()));
       }
+      case "restart_nodes" -> {
+        requireEventFields(field, "build", "finalize");
+        JsonField build = field.get("build");
+        JsonField finalization = field.get("finalize");
+        build.require(!build.isPresent() || build.readString().indexOf(0) < 0, "a path");
+        yield new Event.RestartNodes(
+            at,
+            build.isPresent() ? Path.of(build.readString()) : null,
+            finalization.isPresent() && finalization.readBoolean());
+      }
       case "add_node" -> {
         requireEventFields(field);
         yield new Event.AddNode(at);

@@ -18,10 +18,12 @@ import com.google.common.io.MoreFiles;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.client.FactdClient;
 import dev.factd.client.RetryableException;
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.ShardStatus;
+import dev.factd.server.runtime.LayoutFile;
 import dev.factd.systemtests.cli.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -379,10 +381,21 @@ class RecoveryTest {
       restoreDirectoryExceptGroups(node, 0);
       node.restart("--trust-disk");
       waitForStatusText(node, "shard 1: most voters have an empty disk");
+      node.kill();
+      long earlierGeneration = readSavedLayout(node).getGeneration();
       node.restart("--force-members=0", "--accept-loss=1");
       waitForDefinitions(cluster, 2, keys);
 
       waitForHandoff(node, keys);
+      waitUntil(
+          "the layout has recorded that the accepted loss has ended",
+          () -> {
+            ClusterLayout layout = readSavedLayout(node);
+            return layout.getGeneration() > earlierGeneration
+                && layout.getShardsCount() == 2
+                && !layout.getHasPendingShard()
+                && layout.getAcceptedLossShardsCount() == 0;
+          });
       node.kill();
       MoreFiles.deleteRecursively(node.getDataDirectory().resolve("groups/2"));
       node.restart("--force-members=0");
@@ -509,6 +522,10 @@ class RecoveryTest {
     replaceGroup(holder, 2, splitGroups);
     survivor.restart("--trust-disk");
     return keys;
+  }
+
+  private static ClusterLayout readSavedLayout(LocalNode node) throws IOException {
+    return new LayoutFile(node.getDataDirectory()).getLoadedLayout();
   }
 
   private static void waitForHandoff(LocalNode node, List<String> keys) {
