@@ -59,4 +59,6 @@ or a worker's arrival, and a wait had already dropped its readers as independent
 
 The first version still failed one test. A task had become a row while the input's commit was on its way, so that commit found no request, and a version overtook the report of the new watch. An update now also applies to a watch.
 Treating every blocked fact as a candidate would be simpler, but each unrelated wait would then read all their records. Counting every unblocking, whatever the reader's age, would let a stream of them keep a wait from ending.
+Waits for one revision share their candidates, so a second wait still missed what had been defined since the first began. Documenting that as one wait was wrong: the answer depended on other clients.
+The first poll of a wait now raises the required version, and has the candidates collected again if any run has ended or is under way. The SDKs poll in short calls, and mark the later ones with `is_continuation`.
 A listing is unchanged: it reports what the runs have read so far.

@@ -340,14 +340,16 @@ class Client:
     def wait_for_repairs(self, revision: int, timeout_s: float) -> RepairProgress:
         """Wait until the dependents of a write are VALID or FAILED. After `timeout_s`, `is_done` is false."""
         deadline = time.monotonic() + timeout_s
+        request = WaitForRepairsRequest(revision=revision)
         while True:
             wait_s = min(_REPAIR_POLL_S, max(0, deadline - time.monotonic()))
-            request = WaitForRepairsRequest(revision=revision, wait_ms=convert_to_milliseconds(wait_s))
+            request.wait_ms = convert_to_milliseconds(wait_s)
             progress = send_read(
                 self._cluster, "WaitForRepairs", request, RepairProgress, self._cluster.compute_deadline(wait_s)
             )
             if progress.is_done or time.monotonic() >= deadline:
                 return progress
+            request.is_continuation = True
 
     def wait_for_source(self, source: str, lsn: str, timeout_s: float) -> int:
         """Return a revision with all of a PostgreSQL source's transactions through `lsn`, or raise TimeoutError."""

@@ -424,9 +424,13 @@ public final class AsyncFactdClient {
    */
   public CompletableFuture<RepairProgress> waitForRepairs(
       WaitForRepairsRequest request, Duration timeout) {
-    WaitForRepairsRequest poll = request.toBuilder().setWaitMs(REPAIR_POLL_WAIT_MILLIS).build();
+    WaitForRepairsRequest.Builder poll = request.toBuilder().setWaitMs(REPAIR_POLL_WAIT_MILLIS);
     return new Poller<>(
-            () -> submitRead(FactdGrpc.getWaitForRepairsMethod(), List.of(), poll),
+            () -> {
+              WaitForRepairsRequest next = poll.build();
+              poll.setIsContinuation(true);
+              return submitRead(FactdGrpc.getWaitForRepairsMethod(), List.of(), next);
+            },
             RepairProgress::getIsDone,
             Duration.ZERO,
             timeout)

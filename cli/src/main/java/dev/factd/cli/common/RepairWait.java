@@ -23,14 +23,16 @@ public final class RepairWait {
   public RepairProgress waitForRepairs(
       FactdClient client, WaitForRepairsRequest request, Consumer<String> printer) {
     long startNanos = System.nanoTime();
+    WaitForRepairsRequest.Builder poll = request.toBuilder();
     while (true) {
       Duration remaining = timeout.minusNanos(System.nanoTime() - startNanos);
       boolean isLast = remaining.compareTo(PROGRESS_INTERVAL) <= 0;
       RepairProgress progress =
-          client.waitForRepairs(request, isLast ? remaining : PROGRESS_INTERVAL);
+          client.waitForRepairs(poll.build(), isLast ? remaining : PROGRESS_INTERVAL);
       if (progress.getIsDone() || isLast) {
         return progress;
       }
+      poll.setIsContinuation(true);
       printer.accept(
           "waiting for revision " + request.getRevision() + ": " + formatCounts(progress));
     }

@@ -96,6 +96,7 @@ public final class FactInspector {
     }
     writes.readProgress(
         request.getProgress(),
+        request.getStartsWait(),
         reply -> {
           Runnable sendReply = () -> replier.accept(ShardReply.newBuilder().setProgress(reply));
           if (reply.getProgress().getStaleCount() > 0) {

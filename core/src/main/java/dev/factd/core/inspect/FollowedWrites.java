@@ -51,8 +51,12 @@ final class FollowedWrites {
   }
 
   /** See {@link WriteProgress#readProgress}. */
-  void readProgress(ProgressQuery query, Consumer<ShardProgress> callback) {
-    writes.getUnchecked(query).readProgress(callback);
+  void readProgress(ProgressQuery query, boolean startsWait, Consumer<ShardProgress> callback) {
+    WriteProgress write = writes.getUnchecked(query);
+    if (startsWait) {
+      write.startWait();
+    }
+    write.readProgress(callback);
     expireWrites();
   }
 

@@ -59,6 +59,9 @@ public interface RepairView {
    */
   Map<Integer, Long> pollInputVersions();
 
+  /** Returns a number that changes with the {@link #getRunReads reads} of any ended run. */
+  long getReadsVersion();
+
   /** Returns a number that changes when a fact that was stale at {@code nanos} is unblocked. */
   long findLastUnblocking(long nanos);
 

@@ -57,7 +57,6 @@ final class WriteProgress {
   private final LeaderLog log;
   private final RepairView repairs;
   private final long revision;
-  private final long startNanos;
   private final WrittenKeys keys;
   private final LongArrayList unvisitedKeyHashes = new LongArrayList();
   private final IntOpenHashSet visitedTags = new IntOpenHashSet();
@@ -73,8 +72,13 @@ final class WriteProgress {
   private boolean hasScanReservation;
   private boolean isPassUnfinished;
   private boolean hasCandidates;
-  // What findLastUnblocking returned before the candidates were collected.
+  // The start of the latest wait.
+  private long startNanos;
+  // The state of the repairs before the candidates were collected.
   private long lastUnblocking;
+  private long readsVersion;
+  // A wait has started since, and further facts may have become dependents before that.
+  private boolean mayLackDependents;
   private boolean hasManyDependents;
   // The number of candidates that were last dropped.
   private long droppedCount;
@@ -86,9 +90,8 @@ final class WriteProgress {
   private @Nullable RepairProgress progress;
   private long passEndNanos;
   private long changedNanos;
-  // The fields of ShardProgress with these names, after the last pass.
+  // See ShardProgress.
   private long changedVersion;
-  private Map<Integer, Long> inputVersions = Map.of();
 
   /** The candidates that a pass has kept. */
   private static final class Pass {
@@ -164,27 +167,47 @@ final class WriteProgress {
     unindexedHashes.trim();
   }
 
+  /** Waits share the candidates, but a new one covers all that has happened before it. */
+  void startWait() {
+    startNanos = loop.getNanoTime();
+    changedVersion = log.getNextVersion() - 1;
+    mayLackDependents |=
+        hasCandidates
+            && (readsVersion != repairs.getReadsVersion() || !repairs.copyRunHashes().isEmpty());
+  }
+
+  /** If so, they are collected again before the wait ends. */
+  private boolean areCandidatesOutdated() {
+    return mayLackDependents || lastUnblocking != repairs.findLastUnblocking(startNanos);
+  }
+
   /** {@code callback} does not run if the term ends first. */
   void readProgress(Consumer<ShardProgress> callback) {
     if (!callbacks.isEmpty()) {
       callbacks.add(callback);
     } else if (!repairs.hasProcessedRevision(revision)) {
       callback.accept(SCANNING);
-    } else if (progress != null && loop.getNanoTime() - passEndNanos < passIntervalNanos) {
+    } else if (progress != null
+        && loop.getNanoTime() - passEndNanos < passIntervalNanos
+        && (progress.getStaleCount() > 0 || !areCandidatesOutdated())) {
       callback.accept(createReply(progress));
     } else if (!hasCandidates && !budget.tryReserve(this, droppedCount)) {
       callback.accept(createDeferredReply());
     } else {
       callbacks.add(callback);
-      if (!isPassUnfinished) {
-        startPass();
-      }
-      if (scanCursor == 0) {
-        // A pending definition may reach the table behind the cursor.
-        log.addCallback(() -> loop.execute(this::runStep), () -> {});
-      } else {
-        runStep();
-      }
+      runPass();
+    }
+  }
+
+  private void runPass() {
+    if (!isPassUnfinished) {
+      startPass();
+    }
+    if (scanCursor == 0) {
+      // A pending definition may reach the table behind the cursor.
+      log.addCallback(() -> loop.execute(this::runStep), () -> {});
+    } else {
+      runStep();
     }
   }
 
@@ -198,6 +221,10 @@ final class WriteProgress {
     }
     hasCandidates = true;
     lastUnblocking = repairs.findLastUnblocking(startNanos);
+    readsVersion = repairs.getReadsVersion();
+    mayLackDependents = false;
+    // An unblocked fact may have committed already, which its own readers must learn.
+    changedVersion = log.getNextVersion() - 1;
     boolean usesIndex = keys.areIndexed() && !repairs.hasUnloggedRuns() && !hasManyDependents;
     if (!usesIndex && repairs.getRepairCount() > MAX_COPIED_COUNT) {
       scanCursor = 0;
@@ -300,11 +327,9 @@ final class WriteProgress {
   }
 
   private void finishPass() {
-    if (pass.getStaleCount() == 0 && lastUnblocking != repairs.findLastUnblocking(startNanos)) {
-      // That fact may be a dependent now, and its own readers must learn of its commit.
+    if (pass.getStaleCount() == 0 && areCandidatesOutdated()) {
       dropCandidates();
-      progress = null;
-      runCallbacks(SCANNING);
+      loop.execute(this::runPass);
       return;
     }
     clearPassState();
@@ -324,7 +349,6 @@ final class WriteProgress {
     }
     progress = next;
     undeterminedCount = pass.undeterminedCount;
-    inputVersions = pass.getStaleCount() == 0 ? repairs.pollInputVersions() : Map.of();
     runCallbacks(createReply(next));
   }
 
@@ -344,7 +368,7 @@ final class WriteProgress {
         .setProgress(counts)
         .setHasUndeterminedFacts(undeterminedCount > 0)
         .setChangedVersion(changedVersion)
-        .putAllInputVersions(inputVersions)
+        .putAllInputVersions(counts.getStaleCount() == 0 ? repairs.pollInputVersions() : Map.of())
         .setUnchangedNanos(passEndNanos - changedNanos)
         .build();
   }

@@ -35,6 +35,7 @@ final class InspectionCalls {
 
   private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MIN_EXCHANGE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   // A fact stays FAILED until its shard learns that a failed input has been repaired. Failures
   // therefore end a wait only once no shard's counts have changed for this long.
@@ -137,7 +138,7 @@ final class InspectionCalls {
                       TimeUnit.MILLISECONDS.toNanos(request.getWaitMs()),
                       cancellation,
                       new CompletableFuture<>());
-              pollShards(wait);
+              pollShards(wait, !request.getIsContinuation());
               return wait.result();
             },
             member.loop);
@@ -181,13 +182,12 @@ final class InspectionCalls {
     ReplacedDeployments.checkNotReplaced(query, member.getEvidence());
   }
 
-  private void pollShards(Wait wait) {
+  private void pollShards(Wait wait, boolean startsWait) {
+    InspectionRequest.Builder poll = wait.request().toBuilder().setStartsWait(startsWait);
     var _ =
         calls
             .retryAfterSplit(
-                () ->
-                    calls.callAllShards(
-                        ShardRequest.newBuilder().setInspection(wait.request()).build()))
+                () -> calls.callAllShards(ShardRequest.newBuilder().setInspection(poll).build()))
             .thenAccept(
                 replies ->
                     receiveProgress(wait, replies.stream().map(ShardReply::getProgress).toList()))
@@ -208,23 +208,29 @@ final class InspectionCalls {
           .setIsScanning(total.getIsScanning() || part.getProgress().getIsScanning());
     }
     boolean hasStaleFacts = total.getIsScanning() || total.getStaleCount() > 0;
+    boolean lacksInputCommits =
+        !hasStaleFacts && !parts.stream().allMatch(part -> reflectsInputCommits(part, parts));
     total.setIsDone(
         !hasStaleFacts
-            && parts.stream().allMatch(part -> reflectsInputCommits(part, parts))
+            && !lacksInputCommits
             && ((total.getFailedCount() == 0
                     && parts.stream().noneMatch(ShardProgress::getHasUndeterminedFacts))
                 || parts.stream()
                     .allMatch(part -> part.getUnchangedNanos() >= FAILURE_DEBOUNCE_NANOS)));
     long elapsedNanos = member.loop.getNanoTime() - wait.startNanos();
+    // Each new wait needs an exchange between the leaders, so calls without the time for one would
+    // never succeed.
+    long timeoutNanos =
+        Math.max(wait.timeoutNanos(), lacksInputCommits ? MIN_EXCHANGE_TIMEOUT_NANOS : 0);
     if (total.getIsDone()) {
       confirmCompletion(wait, total.build());
-    } else if (elapsedNanos >= wait.timeoutNanos() || wait.cancellation().isCancelled()) {
+    } else if (elapsedNanos >= timeoutNanos || wait.cancellation().isCancelled()) {
       wait.result().complete(total.build());
     } else {
       long intervalNanos =
           Math.clamp(elapsedNanos / 8, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
       member.loop.schedule(
-          Math.min(intervalNanos, wait.timeoutNanos() - elapsedNanos), () -> pollShards(wait));
+          Math.min(intervalNanos, timeoutNanos - elapsedNanos), () -> pollShards(wait, false));
     }
   }
 

@@ -94,6 +94,11 @@ final class EngineView implements RepairEngine, RepairView {
   }
 
   @Override
+  public long getReadsVersion() {
+    return leader.repairs.getIndex().getReadsVersion();
+  }
+
+  @Override
   public long findLastUnblocking(long nanos) {
     return leader.repairs.getDescriber().findLastUnblocking(nanos);
   }

@@ -4,17 +4,20 @@ import static dev.factd.simulation.scenario.Inspections.listAll;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.api.Cancellation;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ResultKind;
+import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.runtime.Network;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +99,78 @@ class UnblockedInputWaitTest {
 
       assertWaitEndsWithValidFacts(context, revision);
     }
+  }
+
+  @Test
+  void laterWaitCoversReadersWhoseInputWasDefinedAfterAnEarlierWait() {
+    try (TestCluster context = new TestCluster(1, 2)) {
+      context.electLeader(TestCluster.SHARD_GROUP + 1, INPUT_LEADER);
+      String cost = context.findKey("cost", 1);
+      defineReaders(context, cost, 0, 100);
+      long revision = writeAndWait(context);
+      holdUpdates(context, INPUT_LEADER, TestCluster.SHARD_LEADER);
+      context.defineFact(cost, Key.ofEvidence("rate"));
+      context.waitUntilValid(cost);
+
+      assertWaitEndsOnlyAfterHealing(context, revision);
+    }
+  }
+
+  @Test
+  void laterWaitCoversReadersThatWereDefinedAfterAnEarlierWait() {
+    try (TestCluster context = new TestCluster(1)) {
+      long revision = writeAndWait(context);
+      defineReaders(context, "cost", 0, 100);
+      context.runFor(1_000);
+      context.defineFact("cost", Key.ofEvidence("rate"));
+      context.waitUntilValid("cost");
+
+      assertWaitEndsWithValidFacts(context, revision);
+    }
+  }
+
+  @Test
+  void laterWaitCountsADependentThatFailedAfterAnEarlierWait() {
+    try (TestCluster context = new TestCluster(1)) {
+      long revision = writeAndWait(context);
+      List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), 2));
+      context.defineFact("cost", new Program(TestCluster.FUNCTION, steps, 10, 0));
+      context.waitForStatus("cost", FactStatus.FACT_STATUS_FAILED);
+
+      assertThat(waitForRepairs(context, revision, 5_000).getFailedCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void continuationsEndWhileNewDependentsKeepRunning() {
+    try (TestCluster context = new TestCluster(1)) {
+      long revision = writeAndWait(context);
+      Program program = TestCluster.createProgram(10, 200, Key.ofEvidence("rate"));
+      WaitForRepairsRequest.Builder request =
+          WaitForRepairsRequest.newBuilder().setRevision(revision);
+
+      boolean isDone = false;
+      for (int index = 0; index < 20 && !isDone; index++) {
+        context.defineFact("quote/" + index, program, List.of(Key.ofEvidence("rate")));
+        context.runFor(50);
+        isDone =
+            context
+                .waitFor(context.getApi(0).waitForRepairs(request.build(), Cancellation.NONE))
+                .getIsDone();
+        assertThat(isDone && index == 0).isFalse();
+        request.setIsContinuation(true);
+      }
+
+      assertThat(isDone).isTrue();
+    }
+  }
+
+  private static long writeAndWait(TestCluster context) {
+    context.startWorker();
+    context.runFor(3_000);
+    long revision = context.putEvidence("rate", 2).getRevision();
+    assertThat(waitForRepairs(context, revision, 1_000).getIsDone()).isTrue();
+    return revision;
   }
 
   /** The failed run has read nothing. */

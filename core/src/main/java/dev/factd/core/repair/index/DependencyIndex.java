@@ -19,6 +19,7 @@ public final class DependencyIndex {
   // The segments whose drop has been logged and may not have applied.
   private final LongSet droppedSegmentIds = new LongOpenHashSet();
   private final ClosureIndex runs = new ClosureIndex();
+  private long readsVersion;
 
   public DependencyIndex(LeaderTerm term) {
     this.term = term;
@@ -34,6 +35,11 @@ public final class DependencyIndex {
   /** Replaces the reads that the fact's task was last indexed with. */
   public void indexReads(long hash, Closure previous, Closure next) {
     runs.updateFact(hash, previous, next);
+    readsVersion++;
+  }
+
+  public long getReadsVersion() {
+    return readsVersion;
   }
 
   /** See {@link ClosureIndex#compact}. */
