@@ -40,7 +40,7 @@ public final class ElectionScanBenchmark {
   private final ClosureBuilder builder = new ClosureBuilder();
 
   /** Runs its tasks and its one timer on request. */
-  private static final class ManualLoop implements EventLoop {
+  static final class ManualLoop implements EventLoop {
     final Queue<Runnable> tasks = new ArrayDeque<>();
     Runnable timer = () -> {};
 

@@ -18,7 +18,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class FactStore {
   /** Receives each change of the stored facts and segments, after it has been made. */
   public interface Listener {
-    /** A null {@code next} is a delete. */
-    void onFactChange(long hash, @Nullable FactRecord previous, @Nullable FactRecord next);
+    /** A null {@code next} is a delete. The records are valid only during the call. */
+    void onFactChange(long hash, @Nullable RecordView previous, @Nullable RecordView next);
 
     /** A commit has replaced one that had the same keys and no stale mark. */
     void onRecommit(long hash, long validatedRevision);
@@ -45,6 +44,8 @@ public final class FactStore {
   private final SegmentStore segments;
   private final Outbox outbox;
   private final FirstCommitSizes firstCommitSizes = new FirstCommitSizes();
+  private final RecordBuffer previousBuffer = new RecordBuffer();
+  private final RecordBuffer nextBuffer = new RecordBuffer();
   private volatile Dictionary dictionary = Dictionary.EMPTY;
   private volatile long sweptRevision;
   private @Nullable Listener listener;
@@ -230,8 +231,8 @@ public final class FactStore {
   }
 
   void putFact(long hash, byte[] source, int offset, int length) {
-    byte[] bytes = Arrays.copyOfRange(source, offset, offset + length);
-    replaceFact(hash, new FactRecord(hash, bytes, dictionary));
+    replaceFact(hash, nextBuffer.copyFrom(hash, source, offset, length, dictionary));
+    nextBuffer.release();
   }
 
   /** See {@link Listener#onRecommit}. It reads neither record. */
@@ -252,8 +253,8 @@ public final class FactStore {
     replaceFact(hash, null);
   }
 
-  private void replaceFact(long hash, @Nullable FactRecord next) {
-    FactRecord previous = getCopy(hash);
+  private void replaceFact(long hash, @Nullable RecordView next) {
+    RecordView previous = readCopy(hash, previousBuffer) ? previousBuffer : null;
     if (previous != null && segments.hasReferences()) {
       addSegmentReferences(previous, -1);
     }
@@ -263,12 +264,13 @@ public final class FactStore {
       if (segments.table.getSize() > 0) {
         addSegmentReferences(next, 1);
       }
-      facts.put(hash, next.getBytes());
+      facts.put(hash, next.bytes, 0, next.length);
     }
     firstCommitSizes.recordChange(previous, next);
     if (listener != null) {
       listener.onFactChange(hash, previous, next);
     }
+    previousBuffer.release();
   }
 
   void clearFacts() {
@@ -277,10 +279,10 @@ public final class FactStore {
     firstCommitSizes.clear();
   }
 
-  private void addSegmentReferences(FactRecord record, int delta) {
+  private void addSegmentReferences(RecordView record, int delta) {
     segments.addReferences(record.getListedClosure(), delta);
     if (record.hasStaleMark()) {
-      RunOutcome outcome = record.getAnnotations().getOutcome();
+      RunOutcome outcome = record.toRecord().getAnnotations().getOutcome();
       segments.addReferences(RunOutcomes.getReads(outcome), delta);
       segments.addReferences(RunOutcomes.getRunClosure(outcome), delta);
     }
@@ -434,9 +436,7 @@ public final class FactStore {
     store.entryOrdinal = input.readLong();
     store.dictionary = Dictionary.readFrom(input);
     RecordTable.readRecords(input, store::addSegment);
-    RecordTable.readRecords(
-        input,
-        (hash, bytes) -> store.replaceFact(hash, new FactRecord(hash, bytes, store.dictionary)));
+    RecordTable.readRecords(input, (hash, bytes) -> store.putFact(hash, bytes, 0, bytes.length));
     store.outbox.readFrom(input);
     return store;
   }

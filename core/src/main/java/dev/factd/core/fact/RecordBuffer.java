@@ -2,6 +2,7 @@ package dev.factd.core.fact;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
 
 /**
@@ -44,6 +45,19 @@ public final class RecordBuffer extends RecordView {
     wrap(hash, encoding, recordLength, store.getDictionary());
     isShared = exceedsBuffer;
     return true;
+  }
+
+  /** Shows a record of {@code source}, which it copies unless that has nothing else. */
+  RecordBuffer copyFrom(long hash, byte[] source, int offset, int recordLength, Dictionary words) {
+    if (recordLength == source.length) {
+      return wrap(hash, source, recordLength, words);
+    } else if (recordLength > MAX_CAPACITY) {
+      byte[] encoding = Arrays.copyOfRange(source, offset, offset + recordLength);
+      return wrap(hash, encoding, recordLength, words);
+    }
+    buffer = ByteArrays.grow(buffer, recordLength, 0);
+    System.arraycopy(source, offset, buffer, 0, recordLength);
+    return wrap(hash, buffer, recordLength, words);
   }
 
   /** Shows {@code encoding[0, recordLength)}, without copying it. */

@@ -7,7 +7,9 @@ import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.FunctionBuckets;
+import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.ProtoFields;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -289,6 +291,25 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
     findImpliedEntry(
         (entryHash, entryVersion) -> {
           builder.addEntry(entryHash, entryVersion);
+          return false;
+        });
+  }
+
+  /**
+   * Adds the distinct hashes of the whole closure's entries. Those of functions are in order. It is
+   * faster than {@link #addClosureTo}.
+   */
+  public final void collectEntryHashes(LongArrayList output) {
+    Closure listed = getListedClosure();
+    for (int index = 0; index < listed.getEntryCount(); index++) {
+      output.add(listed.getHash(index));
+    }
+    findImpliedEntry(
+        (entryHash, _) -> {
+          // An input may be listed twice.
+          if (KeyHash.getKind(entryHash) != KeyHash.FACT || !output.contains(entryHash)) {
+            output.add(entryHash);
+          }
           return false;
         });
   }

@@ -1,11 +1,13 @@
 package dev.factd.core.index;
 
 import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.RecordView;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.PostingTable;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntToLongFunction;
 
 /**
  * A reverse index of closures. A posting has the <em>prefix</em> of a key in its high half, and the
@@ -28,6 +30,8 @@ public final class ClosureIndex {
   // The number of closures that have each key set, by the hash of its content.
   private final Long2IntOpenHashMap keySetCounts = new Long2IntOpenHashMap();
   private final LongArrayList prefixes = new LongArrayList();
+  private final LongArrayList hashes = new LongArrayList();
+  private final LongArrayList postings = new LongArrayList();
 
   /**
    * Returns the first possible posting of a key: one bit for its kind, then 30 bits of its tag. The
@@ -51,6 +55,32 @@ public final class ClosureIndex {
       updateKeySetPosting(factPostings, nextSetId, owner, 1);
       updateKeySetPosting(factPostings, previousSetId, owner, -1);
     }
+  }
+
+  /** Like {@link #updateFact} from the empty closure to that of {@code commit}, but faster. */
+  void addCommit(RecordView commit) {
+    long owner = commit.getHash() >>> 32;
+    hashes.clear();
+    commit.collectEntryHashes(hashes);
+    postings.clear();
+    for (int index = 0; index < hashes.size(); index++) {
+      if (hasPosting(hashes.getLong(index), commit.getHash())) {
+        postings.add(getPrefix(hashes.getLong(index)) | owner);
+      }
+    }
+    Closure listed = commit.getListedClosure();
+    for (int index = 0; index < listed.getSegmentCount(); index++) {
+      postings.add(getPrefix(listed.getSegmentId(index)) | owner);
+    }
+    long setId = countKeySet(hashes::getLong, hashes.size(), true, 1);
+    if (setId != 0) {
+      postings.add(getPrefix(setId) | owner);
+    }
+    factPostings.addAll(postings);
+  }
+
+  private static boolean hasPosting(long keyHash, long factHash) {
+    return keyHash != factHash && KeyHash.getKind(keyHash) != KeyHash.FUNCTION;
   }
 
   /** {@code delta} is 1 to add the segment, and -1 to remove it. */
@@ -77,9 +107,7 @@ public final class ClosureIndex {
     long owner = factHash >>> 32;
     for (int index = 0; index < closure.getEntryCount(); index++) {
       long hash = closure.getHash(index);
-      if (hash != factHash
-          && KeyHash.getKind(hash) != KeyHash.FUNCTION
-          && other.findEntry(hash) < 0) {
+      if (hasPosting(hash, factHash) && other.findEntry(hash) < 0) {
         updatePosting(factPostings, getPrefix(hash) | owner, delta);
       }
     }
@@ -93,10 +121,15 @@ public final class ClosureIndex {
    * Returns the id of that set, or 0 if it is empty.
    */
   private long countKeySet(Closure closure, boolean isOfFunctions, int delta) {
+    return countKeySet(closure::getHash, closure.getEntryCount(), isOfFunctions, delta);
+  }
+
+  private long countKeySet(
+      IntToLongFunction entries, int entryCount, boolean isOfFunctions, int delta) {
     prefixes.clear();
     long contentHash = 0;
-    for (int index = 0; index < closure.getEntryCount(); index++) {
-      long hash = closure.getHash(index);
+    for (int index = 0; index < entryCount; index++) {
+      long hash = entries.applyAsLong(index);
       if ((!isOfFunctions || KeyHash.getKind(hash) == KeyHash.FUNCTION)
           && (prefixes.isEmpty() || prefixes.topLong() != getPrefix(hash))) {
         prefixes.add(getPrefix(hash));

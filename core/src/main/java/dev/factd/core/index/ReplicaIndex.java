@@ -7,7 +7,6 @@ import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
-import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.RecordBuffer;
 import dev.factd.core.fact.RecordView;
@@ -179,9 +178,9 @@ public final class ReplicaIndex implements FactStore.Listener {
   }
 
   @Override
-  public void onFactChange(long hash, @Nullable FactRecord previous, @Nullable FactRecord next) {
+  public void onFactChange(long hash, @Nullable RecordView previous, @Nullable RecordView next) {
     if (hash >>> 32 < indexedFactCursor) {
-      closures.updateFact(hash, collectKeys(previous), collectKeys(next));
+      updatePostings(hash, previous, next);
     }
     if (next == null) {
       setStale(hash, false);
@@ -237,9 +236,21 @@ public final class ReplicaIndex implements FactStore.Listener {
     }
   }
 
+  private void updatePostings(long hash, @Nullable RecordView previous, @Nullable RecordView next) {
+    if (hasKeys(previous) || next == null || next.hasStaleMark()) {
+      closures.updateFact(hash, collectKeys(previous), collectKeys(next));
+    } else if (next.isCommitted()) {
+      closures.addCommit(next);
+    }
+  }
+
+  private static boolean hasKeys(@Nullable RecordView record) {
+    return record != null && (record.isCommitted() || record.hasStaleMark());
+  }
+
   /** Returns the closure of the last commit, merged with what later runs have read. */
   private Closure collectKeys(@Nullable RecordView record) {
-    if (record == null || (!record.isCommitted() && !record.hasStaleMark())) {
+    if (record == null || !hasKeys(record)) {
       return Closure.EMPTY;
     }
     if (record.hasStaleMark()) {
@@ -369,7 +380,7 @@ public final class ReplicaIndex implements FactStore.Listener {
     for (long hash : page) {
       RecordView record = readRecord(hash);
       if (hash >>> 32 >= firstUnindexedTag) {
-        closures.updateFact(hash, Closure.EMPTY, collectKeys(record));
+        updatePostings(hash, null, record);
       }
       setStale(hash, !store.isCurrent(record));
     }

@@ -1,6 +1,5 @@
 package dev.factd.core.table;
 
-import static com.google.common.base.Preconditions.checkState;
 import static dev.factd.core.table.NativeMemory.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -8,172 +7,220 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
-import java.util.Arrays;
 
 /**
- * One range of a {@link PostingTable}. Its chunks form an array of words. The first words hold the
- * sorted values as offsets from the smallest, in as many bits as the largest needs. Each further
- * word is a buffered addition, or the complement of a buffered removal.
+ * One range of a {@link PostingTable}. Its chunks form an array of words, which holds:
+ *
+ * <ol>
+ *   <li>the sorted values in <em>frames</em>. A frame has each value's difference from the previous
+ *       one, in as many bits as the largest needs;
+ *   <li>for each frame, its first value, and then its first word's index and its bit count;
+ *   <li>the buffer. Each word is an addition, or the complement of a removal.
+ * </ol>
  */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 final class PostingBlock {
+  /** The number of values in each frame but the last. */
+  static final int FRAME_SIZE = 128;
+
   private static final int CHUNK_WORD_COUNT = ChunkPool.CHUNK_BYTES / Long.BYTES;
+  private static final int MIN_BUFFER_SIZE = 192;
+  private static final int BUFFER_DIVISOR = 8;
 
   private final ChunkPool pool;
-  private final LongArrayList chunks;
-  private final long base;
-  private final int bitCount;
-  private final int packedCount;
-  private final int packedWordCount;
-  private int wordCount;
+  private final LongArrayList chunks = new LongArrayList(0);
   private long nextAddress;
+  private int wordCount;
+  private int maxWordCount;
+  private int packedCount;
+  private int headersIndex;
+  private int bufferIndex;
   private int scannedWordCount;
 
-  /** Packs the sorted values in {@code [first, end)}, and overwrites them. */
-  PostingBlock(ChunkPool pool, long[] values, int first, int end) {
+  /** Call {@link #appendFrame} for each frame, and then {@link #endFrames}. */
+  PostingBlock(ChunkPool pool) {
     this.pool = pool;
-    packedCount = end - first;
-    base = packedCount == 0 ? 0 : values[first];
-    bitCount =
-        packedCount == 0 ? 1 : Long.SIZE - Long.numberOfLeadingZeros(values[end - 1] - base | 1);
-    packedWordCount = Math.ceilDiv(packedCount * bitCount, Long.SIZE);
-    chunks = new LongArrayList(packedWordCount / CHUNK_WORD_COUNT + 3);
-    // The words overwrite values that have been read.
-    long word = 0;
-    int shift = 0;
-    int wordIndex = first;
-    for (int index = first; index < end; index++) {
-      long offset = values[index] - base;
-      word |= offset << shift;
-      values[wordIndex] = word;
-      shift += bitCount;
-      wordIndex += shift >>> 6;
-      word = shift >= Long.SIZE ? offset >>> (bitCount - shift) : word;
-      shift &= Long.SIZE - 1;
-    }
-    if (shift > 0) {
-      values[wordIndex] = word;
-    }
-    for (; wordCount < packedWordCount; ) {
-      int count = Math.min(CHUNK_WORD_COUNT, packedWordCount - wordCount);
-      chunks.add(pool.allocateChunk());
-      MemorySegment.copy(values, first + wordCount, ALL, JAVA_LONG, chunks.topLong(), count);
-      nextAddress = chunks.topLong() + (long) count * Long.BYTES;
-      wordCount += count;
-    }
-    Reference.reachabilityFence(this);
+  }
+
+  int getPackedCount() {
+    return packedCount;
+  }
+
+  int getFrameCount() {
+    return Math.ceilDiv(packedCount, FRAME_SIZE);
   }
 
   int getBufferedCount() {
-    return wordCount - packedWordCount;
+    return wordCount - bufferIndex;
+  }
+
+  boolean isBufferFull() {
+    return wordCount >= maxWordCount;
   }
 
   /** Whether searches have spent more time on the buffer than its merge would take. */
   boolean isBufferCostly() {
-    return scannedWordCount > packedCount + CHUNK_WORD_COUNT;
+    return scannedWordCount > 4 * packedCount + CHUNK_WORD_COUNT;
+  }
+
+  /** Packs {@code count} sorted values from {@code first} on, and overwrites them. */
+  void appendFrame(long[] values, int first, int count, LongList headers) {
+    headers.add(values[first]);
+    long allBits = 1;
+    for (int index = first + count - 1; index > first; index--) {
+      values[index] -= values[index - 1];
+      allBits |= values[index];
+    }
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(allBits);
+    headers.add((long) wordCount << Byte.SIZE | bitCount);
+    // The words overwrite values that have been read.
+    long word = 0;
+    int shift = 0;
+    int wordIndex = first;
+    for (int index = first + 1; index < first + count; index++) {
+      long difference = values[index];
+      word |= difference << shift;
+      values[wordIndex] = word;
+      int end = shift + bitCount;
+      long isFull = -(end >>> 6);
+      wordIndex += end >>> 6;
+      word = (word & ~isFull) | difference >>> 1 >>> ~shift;
+      shift = end & (Long.SIZE - 1);
+    }
+    values[wordIndex] = word;
+    appendWords(values, first, Math.ceilDiv((count - 1) * bitCount, Long.SIZE));
+    packedCount += count;
+  }
+
+  /** Takes the {@code headers} that {@link #appendFrame} has added. */
+  void endFrames(LongArrayList headers) {
+    headersIndex = wordCount;
+    appendWords(headers.elements(), 0, headers.size());
+    // Evenly distributed additions would otherwise fill all buffers at the same time.
+    int jitter = headers.isEmpty() ? 0 : (int) (headers.getLong(0) & 15);
+    headers.clear();
+    bufferIndex = wordCount;
+    maxWordCount =
+        wordCount + Math.max(MIN_BUFFER_SIZE, packedCount / BUFFER_DIVISOR * (24 + jitter) / 32);
   }
 
   void appendWord(long word) {
     if (wordCount++ % CHUNK_WORD_COUNT == 0) {
-      nextAddress = pool.allocateChunk();
-      chunks.add(nextAddress);
+      addChunk();
     }
     ALL.set(JAVA_LONG, nextAddress, word);
     nextAddress += Long.BYTES;
     Reference.reachabilityFence(this);
   }
 
-  /** Adds the values in {@code [first, last]}, also those whose removal is only buffered. */
-  void collectRange(long first, long last, LongList output) {
-    scannedWordCount += getBufferedCount();
-    for (int index = packedWordCount; index < wordCount; index++) {
-      long word = readWord(index);
-      if (word >= first && word <= last) {
-        output.add(word);
+  private void appendWords(long[] words, int first, int count) {
+    for (int index = first; index < first + count; ) {
+      if (wordCount % CHUNK_WORD_COUNT == 0) {
+        addChunk();
       }
+      int partCount =
+          Math.min(first + count - index, CHUNK_WORD_COUNT - wordCount % CHUNK_WORD_COUNT);
+      MemorySegment.copy(words, index, ALL, JAVA_LONG, nextAddress, partCount);
+      nextAddress += (long) partCount * Long.BYTES;
+      wordCount += partCount;
+      index += partCount;
     }
-    int low = 0;
-    for (int high = packedCount; low < high; ) {
+    Reference.reachabilityFence(this);
+  }
+
+  private void addChunk() {
+    nextAddress = pool.allocateChunk();
+    chunks.add(nextAddress);
+  }
+
+  long getFirstValue(int frame) {
+    return readWord(headersIndex + 2 * frame);
+  }
+
+  /** Returns the last frame that starts below {@code value}, or 0. */
+  int findFrame(long value) {
+    int low = 1;
+    for (int high = getFrameCount(); low < high; ) {
       int middle = (low + high) >>> 1;
-      if (readValue(middle) < first) {
+      if (getFirstValue(middle) < value) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    for (; low < packedCount && readValue(low) <= last; low++) {
-      output.add(readValue(low));
+    return low - 1;
+  }
+
+  /** Writes a frame to {@code values}, and returns its size. It overwrites {@code words}. */
+  int readFrame(int frame, long[] values, long[] words) {
+    int count = Math.min(FRAME_SIZE, packedCount - frame * FRAME_SIZE);
+    long header = readWord(headersIndex + 2 * frame + 1);
+    int bitCount = (byte) header;
+    readWords((int) (header >>> Byte.SIZE), Math.ceilDiv((count - 1) * bitCount, Long.SIZE), words);
+    long mask = -1L >>> -bitCount;
+    long value = getFirstValue(frame);
+    values[0] = value;
+    for (int index = 1, position = 0; index < count; index++, position += bitCount) {
+      int wordIndex = position >>> 6;
+      value += (words[wordIndex] >>> position | words[wordIndex + 1] << 1 << ~position) & mask;
+      values[index] = value;
+    }
+    return count;
+  }
+
+  /** Adds the buffered additions in {@code [first, last]}. It overwrites {@code words}. */
+  void collectAdditions(long first, long last, LongList output, long[] words) {
+    scannedWordCount += getBufferedCount();
+    for (int start = bufferIndex; start < wordCount; start += words.length) {
+      int count = Math.min(words.length, wordCount - start);
+      readWords(start, count, words);
+      for (int index = 0; index < count; index++) {
+        if (Long.compareUnsigned(words[index] - first, last - first) <= 0) {
+          output.add(words[index]);
+        }
+      }
+    }
+  }
+
+  long[] copyBuffer() {
+    long[] words = new long[getBufferedCount()];
+    readWords(bufferIndex, words.length, words);
+    return words;
+  }
+
+  /** Starts to load the whole block into the cache. */
+  void prefetch() {
+    for (int index = 0; index < chunks.size(); index++) {
+      long bits = 0;
+      for (int offset = 0; offset < ChunkPool.CHUNK_BYTES; offset += 128) {
+        bits ^= ALL.get(JAVA_LONG, chunks.getLong(index) + offset);
+      }
+      NativeMemory.retainLoad(bits);
     }
     Reference.reachabilityFence(this);
   }
 
-  /** Appends the values in order to {@code output}, and frees the block. */
-  void drainTo(LongArrayList output, LongArrayList scratch) {
-    scratch.size(chunks.size() * CHUNK_WORD_COUNT + 1);
-    long[] words = scratch.elements();
-    for (int index = 0; index < chunks.size(); index++) {
-      MemorySegment.copy(
-          ALL, JAVA_LONG, chunks.getLong(index), words, index * CHUNK_WORD_COUNT, CHUNK_WORD_COUNT);
-      pool.freeChunk(chunks.getLong(index));
-    }
-    // The packed values go behind a gap, into which the merge writes.
-    int end = output.size();
-    int packed = end + getBufferedCount();
-    output.size(packed + packedCount);
-    long[] values = output.elements();
-    for (int index = 0, position = 0; index < packedCount; index++, position += bitCount) {
-      long bits =
-          words[position >>> 6] >>> position | words[(position >>> 6) + 1] << 1 << ~position;
-      values[packed + index] = base + (bits & (-1L >>> -bitCount));
-    }
-    Arrays.sort(words, packedWordCount, wordCount);
-    int firstAddition = packedWordCount;
-    while (firstAddition < wordCount && words[firstAddition] < 0) {
-      firstAddition++;
-    }
-    int packedEnd = output.size();
-    for (int index = firstAddition; index < wordCount; index++) {
-      while (packed < packedEnd && values[packed] < words[index]) {
-        values[end++] = values[packed++];
-      }
-      values[end++] = words[index];
-    }
-    output.removeElements(end, packed);
-    removeValues(output, words, firstAddition);
+  void free() {
+    chunks.forEach(pool::freeChunk);
   }
 
-  /** The complements before {@code endWord} are in the reverse order of their values. */
-  private void removeValues(LongArrayList output, long[] words, int endWord) {
-    if (endWord == packedWordCount) {
-      return;
+  private void readWords(int first, int count, long[] words) {
+    for (int index = first; index < first + count; ) {
+      int partCount = Math.min(first + count - index, CHUNK_WORD_COUNT - index % CHUNK_WORD_COUNT);
+      MemorySegment.copy(ALL, JAVA_LONG, getAddress(index), words, index - first, partCount);
+      index += partCount;
     }
-    long[] values = output.elements();
-    int removal = endWord - 1;
-    int end = 0;
-    for (int index = 0; index < output.size(); index++) {
-      if (removal >= packedWordCount && values[index] == ~words[removal]) {
-        removal--;
-      } else {
-        values[end++] = values[index];
-      }
-    }
-    output.size(end);
-    checkState(
-        removal < packedWordCount, "removed the absent posting %s", ~words[Math.max(0, removal)]);
-  }
-
-  private long readValue(int index) {
-    int position = index * bitCount;
-    int shift = position % Long.SIZE;
-    long bits = readWord(position / Long.SIZE) >>> shift;
-    if (shift + bitCount > Long.SIZE) {
-      bits |= readWord(position / Long.SIZE + 1) << -shift;
-    }
-    return base + (bits & (-1L >>> -bitCount));
+    Reference.reachabilityFence(this);
   }
 
   private long readWord(int index) {
-    long chunk = chunks.getLong(index / CHUNK_WORD_COUNT);
-    return ALL.get(JAVA_LONG, chunk + (long) (index % CHUNK_WORD_COUNT) * Long.BYTES);
+    long word = ALL.get(JAVA_LONG, getAddress(index));
+    Reference.reachabilityFence(this);
+    return word;
+  }
+
+  private long getAddress(int index) {
+    return chunks.getLong(index / CHUNK_WORD_COUNT)
+        + (long) (index % CHUNK_WORD_COUNT) * Long.BYTES;
   }
 }

@@ -1,5 +1,8 @@
 package dev.factd.core.table;
 
+import static dev.factd.core.table.PostingBlock.FRAME_SIZE;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -16,15 +19,21 @@ public final class PostingTable {
   /** The cursor after the last page. */
   public static final long END = -1;
 
-  private static final int MAX_BLOCK_SIZE = 2048;
-  private static final int MAX_BUFFERED_COUNT = 192;
+  // With large blocks, the ends of all buffers stay in the cache. A merge takes about 200 us.
+  private static final int MAX_BLOCK_SIZE = 65_536;
+  // A merge needs the memory for a second copy of its block, which must be a small part of all.
+  private static final int MIN_BLOCK_COUNT = 64;
+  private static final int MIN_SPLIT_SIZE = 2048;
+  private static final int FRAMES_PER_PAGE = 16;
   private static final int MIN_RELEASED_BYTES = 64 << 10;
 
   // Block i has the values from lowerBounds[i] to before the next bound.
   private final LongArrayList lowerBounds = LongArrayList.of(0);
   private final List<PostingBlock> blocks = new ArrayList<>();
-  private final LongArrayList values = new LongArrayList();
-  private final LongArrayList words = new LongArrayList();
+  private final long[] frame = new long[FRAME_SIZE];
+  private final long[] words = new long[FRAME_SIZE + 1];
+  private int[] indexes = {};
+  private long size;
   private ChunkPool pool = new ChunkPool();
 
   // A compaction moves the blocks out of this pool, in the order of their values.
@@ -32,7 +41,7 @@ public final class PostingTable {
   private long compactionCursor;
 
   public PostingTable() {
-    blocks.add(new PostingBlock(pool, values.elements(), 0, 0));
+    blocks.addAll(new PostingMerge(pool, MAX_BLOCK_SIZE).finish());
   }
 
   /** Exact on the writer thread, otherwise recent. */
@@ -42,11 +51,38 @@ public final class PostingTable {
   }
 
   public void add(long value) {
+    size++;
     appendWord(value, value);
+  }
+
+  /** Like {@link #add} for each value. Their searches overlap. */
+  public void addAll(LongArrayList values) {
+    long[] bounds = lowerBounds.elements();
+    long[] elements = values.elements();
+    int valueCount = values.size();
+    indexes = IntArrays.grow(indexes, valueCount);
+    int[] found = indexes;
+    Arrays.fill(found, 0, valueCount, 0);
+    for (int count = lowerBounds.size(); count > 1; count -= count >>> 1) {
+      for (int position = 0; position < valueCount; position++) {
+        found[position] = narrowSearch(bounds, found[position], count, elements[position]);
+      }
+    }
+    size += valueCount;
+    boolean isAnyFull = false;
+    for (int position = 0; position < valueCount; position++) {
+      PostingBlock block = blocks.get(found[position]);
+      block.appendWord(elements[position]);
+      isAnyFull |= block.isBufferFull();
+    }
+    for (int position = 0; isAnyFull && position < valueCount; position++) {
+      rewriteIfFull(findBlock(elements[position]));
+    }
   }
 
   /** Removes one occurrence of {@code value}, which must have one. */
   public void remove(long value) {
+    size--;
     appendWord(value, ~value);
   }
 
@@ -60,8 +96,26 @@ public final class PostingTable {
       rewriteBlock(index);
       index = findBlock(cursor);
     }
-    blocks.get(index).collectRange(cursor, last, output);
+    PostingBlock block = blocks.get(index);
+    int firstFrame = block.findFrame(cursor);
     long next = getUpperBound(index);
+    if (firstFrame + FRAMES_PER_PAGE < block.getFrameCount()
+        && block.getFirstValue(firstFrame + 1) < last) {
+      long pageEnd = block.getFirstValue(firstFrame + FRAMES_PER_PAGE);
+      next = pageEnd > cursor ? pageEnd : next;
+    }
+    long pageLast = next == END ? last : Math.min(last, next - 1);
+    for (int frameIndex = firstFrame;
+        frameIndex < block.getFrameCount() && block.getFirstValue(frameIndex) <= pageLast;
+        frameIndex++) {
+      int count = block.readFrame(frameIndex, frame, words);
+      for (int position = 0; position < count && frame[position] <= pageLast; position++) {
+        if (frame[position] >= cursor) {
+          output.add(frame[position]);
+        }
+      }
+    }
+    block.collectAdditions(cursor, pageLast, output, words);
     return next <= last ? next : END;
   }
 
@@ -87,16 +141,29 @@ public final class PostingTable {
 
   private void appendWord(long value, long word) {
     int index = findBlock(value);
-    PostingBlock block = blocks.get(index);
-    block.appendWord(word);
-    if (block.getBufferedCount() >= MAX_BUFFERED_COUNT) {
+    blocks.get(index).appendWord(word);
+    rewriteIfFull(index);
+  }
+
+  private void rewriteIfFull(int index) {
+    if (blocks.get(index).isBufferFull()) {
       rewriteBlock(index);
     }
   }
 
   private int findBlock(long value) {
-    int index = Arrays.binarySearch(lowerBounds.elements(), 0, lowerBounds.size(), value);
-    return index >= 0 ? index : ~index - 1;
+    long[] bounds = lowerBounds.elements();
+    int index = 0;
+    for (int count = lowerBounds.size(); count > 1; count -= count >>> 1) {
+      index = narrowSearch(bounds, index, count, value);
+    }
+    return index;
+  }
+
+  /** One step of a binary search, without a branch that no predictor could follow. */
+  private static int narrowSearch(long[] bounds, int first, int count, long value) {
+    int half = count >>> 1;
+    return first + (half & (int) (~(value - bounds[first + half]) >> 63));
   }
 
   private long getUpperBound(int index) {
@@ -105,24 +172,23 @@ public final class PostingTable {
 
   /** Merges the buffer into the values. A small block absorbs the next, and a large one splits. */
   private void rewriteBlock(int index) {
-    values.clear();
-    blocks.get(index).drainTo(values, words);
-    if (values.size() < MAX_BLOCK_SIZE / 8 && index + 1 < blocks.size()) {
-      lowerBounds.removeLong(index + 1);
-      blocks.remove(index + 1).drainTo(values, words);
+    int splitSize = Math.clamp(size / MIN_BLOCK_COUNT, MIN_SPLIT_SIZE, MAX_BLOCK_SIZE);
+    boolean absorbsNext =
+        blocks.get(index).getPackedCount() < splitSize / 8 && index + 1 < blocks.size();
+    List<PostingBlock> merged = blocks.subList(index, index + (absorbsNext ? 2 : 1));
+    int maxCount = 0;
+    for (PostingBlock block : merged) {
+      maxCount += block.getPackedCount() + block.getBufferedCount();
     }
-    int end = values.size();
-    if (end > MAX_BLOCK_SIZE) {
-      // Equal values stay in one block.
-      end /= 2;
-      while (end < values.size() && values.getLong(end) == values.getLong(end - 1)) {
-        end++;
-      }
-    }
-    blocks.set(index, new PostingBlock(pool, values.elements(), 0, end));
-    if (end < values.size()) {
-      lowerBounds.add(index + 1, values.getLong(end));
-      blocks.add(index + 1, new PostingBlock(pool, values.elements(), end, values.size()));
+    int partCount = Math.max(1, Math.ceilDiv(maxCount, splitSize));
+    PostingMerge merge = new PostingMerge(pool, Math.ceilDiv(maxCount, partCount));
+    merged.forEach(merge::addBlock);
+    lowerBounds.removeElements(index + 1, index + merged.size());
+    merged.clear();
+    List<PostingBlock> parts = merge.finish();
+    blocks.addAll(index, parts);
+    for (int part = 1; part < parts.size(); part++) {
+      lowerBounds.add(index + part, parts.get(part).getFirstValue(0));
     }
   }
 }

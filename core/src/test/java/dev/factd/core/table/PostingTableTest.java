@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
@@ -41,6 +42,23 @@ class PostingTableTest {
             .allMatch(value -> value >= first && value <= last && added.contains((long) value));
       }
     }
+  }
+
+  @Test
+  void pagesOfALargeTableHaveEachValueOnce() {
+    long[] values = new SplittableRandom(2).longs(600_000, 0, 100_000).toArray();
+    Arrays.fill(values, 0, 20_000, 77);
+    PostingTable table = new PostingTable();
+    for (int first = 0; first < values.length; first += 10) {
+      table.addAll(new LongArrayList(values, first, 10));
+    }
+
+    assertThat(collectRange(table, 77, 90_000).longStream().sorted().toArray())
+        .isEqualTo(
+            LongStream.of(values)
+                .filter(value -> value >= 77 && value <= 90_000)
+                .sorted()
+                .toArray());
   }
 
   @Test
