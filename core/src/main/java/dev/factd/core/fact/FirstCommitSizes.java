@@ -72,14 +72,15 @@ public final class FirstCommitSizes {
   }
 
   private void countUncommitted(RecordView record, int delta) {
-    long hintCount = new ByteReader(record.bytes, record.getInputsOffset()).readVarint();
     FunctionSizes sizes = getSizes(record);
     sizes.uncommittedCount += delta;
-    sizes.assumedBytes +=
-        delta
-            * (hintCount == 0
-                ? UNHINTED_COMMIT_BYTES
-                : MIN_COMMIT_BYTES + BYTES_PER_HINT * hintCount);
+    sizes.assumedBytes += delta * getAssumedBytes(record);
+  }
+
+  /** Returns what the first commit of {@code record} counts as while its function has none. */
+  public static long getAssumedBytes(RecordView record) {
+    long hintCount = new ByteReader(record.bytes, record.getInputsOffset()).readVarint();
+    return hintCount == 0 ? UNHINTED_COMMIT_BYTES : MIN_COMMIT_BYTES + BYTES_PER_HINT * hintCount;
   }
 
   private void addCommit(RecordView record) {

@@ -6,6 +6,7 @@ import dev.factd.core.wire.MemoryLimit;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryAdmission {
   /** Every definition has reserved at least this for its first commit. */
   public static final int RESERVED_COMMIT_BYTES = FirstCommitSizes.MIN_COMMIT_BYTES;
+
+  /** A status row, and a slot in the leader's and in the replica's table of stale facts. */
+  public static final int STALE_FACT_BYTES = 120;
 
   // Covers the application on a follower, its next heartbeat, and the gossip of that heartbeat.
   private static final int UNREPORTED_UPDATE_COUNT = 5;
@@ -52,6 +56,7 @@ public final class MemoryAdmission {
   private int nodeCount;
   private volatile long maxLogBytes = MAX_LOG_BYTES;
   private final HeapBudgets budgets = new HeapBudgets();
+  private final AtomicLong freeRowCount = new AtomicLong(Long.MAX_VALUE);
 
   /** Call once in each heartbeat interval. {@code replicaCount} is that of this node. */
   public synchronized void update(MemoryReports reports, int replicaCount) {
@@ -79,6 +84,20 @@ public final class MemoryAdmission {
     if (endedSizes.size() > UNREPORTED_UPDATE_COUNT) {
       unreportedSize = unreportedSize.minus(endedSizes.remove());
     }
+  }
+
+  /** Call with each {@link #update}. See {@link MemoryReports#getRowHeadroomBytes}. */
+  public void setRowHeadroom(long byteCount) {
+    freeRowCount.set(byteCount / STALE_FACT_BYTES / UNREPORTED_UPDATE_COUNT);
+  }
+
+  /** Whether this node has the memory for further status rows. */
+  public boolean hasRoomForRows() {
+    return freeRowCount.get() > 0;
+  }
+
+  public void recordAddedRows(int rowCount) {
+    freeRowCount.addAndGet(-rowCount);
   }
 
   /** Returns the bytes that one shard may have logged and not yet applied. */

@@ -17,7 +17,13 @@ public enum MemoryLevel {
   /** Values and results that are longer by at most {@link #MAX_VARIATION_BYTES}. */
   VARIATION(93, 83),
   /** The withdrawal and the index postings of a failed run, which take no heap. */
-  FAILURE(96, 100);
+  FAILURE(96, 100),
+  /**
+   * A result that adds no data beyond what was admitted: a first commit within the reservation of
+   * its definition, or a commit that only has longer versions. It may use the reserve for a storm,
+   * since a refusal would keep the fact stale, and its status row allocated.
+   */
+  REPAIR(93, 83);
 
   public static final int MAX_VARIATION_BYTES = 64;
 
@@ -51,7 +57,17 @@ public enum MemoryLevel {
   }
 
   private boolean isGrowth() {
-    return this == GROWTH || this == VARIATION;
+    return this == GROWTH || this == VARIATION || this == REPAIR;
+  }
+
+  /**
+   * Returns the bytes that status rows may add before the next report. That is unlimited while the
+   * reserve for a storm fits, and otherwise stays below the level of the repairs that free them.
+   */
+  static long getRowHeadroomBytes(MemoryLimit limit) {
+    return limit.getKind() == MemoryLimit.Kind.KIND_HEAP || FAILURE.getHeadroomBytes(limit) > 0
+        ? Long.MAX_VALUE
+        : limit.getLimitBytes() * GROWTH.offHeapPercent / 100 - limit.getUsedBytes();
   }
 
   /** Returns the bytes that steps may add, which is 0 if the limit has reached this level. */
@@ -59,7 +75,7 @@ public enum MemoryLevel {
     // Values may use the memory that is expected, which is partly meant for them.
     long usedBytes =
         limit.getUsedBytes()
-            + limit.getReservedBytes()
+            + (this == REPAIR ? 0 : limit.getReservedBytes())
             + (compareTo(GROWTH) < 0 ? limit.getExpectedBytes() : 0);
     int percent = getPercent(limit);
     return usedBytes >= limit.getLimitBytes() * percent / 100

@@ -63,6 +63,14 @@ public final class MemoryReports {
                     && MemoryLevel.GROWTH.getHeadroomBytes(limit) == 0);
   }
 
+  /** See {@link MemoryLevel#getRowHeadroomBytes}. */
+  public long getRowHeadroomBytes(int nodeId) {
+    return getLimits(nodeId).stream()
+        .mapToLong(MemoryLevel::getRowHeadroomBytes)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   int getNodeCount() {
     return latestLimits.size();
   }

@@ -2,6 +2,7 @@ package dev.factd.core.node;
 
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.table.MemorySize;
 import dev.factd.protocol.ShardMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -14,8 +15,6 @@ final class MemoryForecast {
   private static final int SPLIT_SAMPLE_SIZE = 256;
   private static final int EPOCH_GROWTH_BYTES = 30;
   private static final int EPOCH_GROWTH_BYTES_PER_KEY = 7;
-  // A status row, and a slot in the leader's and in the replica's table of stale facts.
-  private static final int STALE_FACT_BYTES = 120;
   private static final long MIN_8_BYTE_VARINT = 1L << 49;
 
   private static final int MIN_SAMPLE_LIFETIME_COUNT = 10;
@@ -72,7 +71,8 @@ final class MemoryForecast {
 
   /** Returns what a replica adds if it leads, and all its facts are stale. */
   static MemorySize estimateStorm(FactStore store) {
-    return MemorySize.ofOffHeap((long) STALE_FACT_BYTES * store.getTable().getSize());
+    return MemorySize.ofOffHeap(
+        (long) MemoryAdmission.STALE_FACT_BYTES * store.getTable().getSize());
   }
 
   /**

@@ -60,6 +60,7 @@ final class MemoryReporter {
     reports.retainNodes(
         id -> nodeIds.contains(id) && failureDetector.getHealth(id) != NodeHealth.DEAD);
     admission.update(reports, member.shards.getReplicas().size());
+    admission.setRowHeadroom(reports.getRowHeadroomBytes(member.getConfig().nodeId()));
   }
 
   MemoryReport createReport() {

@@ -5,6 +5,7 @@ import dev.factd.core.fact.RecordBuffer;
 import dev.factd.core.fact.RecordView;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.log.LogReservation;
+import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.index.CandidateBatch;
 import dev.factd.core.repair.index.StaleFinder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -16,6 +17,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 final class CandidateChecker {
   // Well above the leases of one step, so that few dependents start before their inputs are found.
   private static final int STEP_SIZE = 256;
+  // A shard may have this many stale facts, however short of memory its node is.
+  private static final int MIN_STALE_COUNT = 1024;
 
   private final LeaderTerm term;
   private final StaleFinder finder;
@@ -26,6 +29,7 @@ final class CandidateChecker {
   private final InputWaits waits;
   private final LeaseTable leases;
   private final StarvedTasks starvedTasks;
+  private final MemoryAdmission admission;
   private final CoalescedTask step;
   private final CandidateBatch batch = new CandidateBatch();
   private final RecordBuffer buffer = new RecordBuffer();
@@ -39,7 +43,8 @@ final class CandidateChecker {
       CauseTable causes,
       InputWaits waits,
       LeaseTable leases,
-      StarvedTasks starvedTasks) {
+      StarvedTasks starvedTasks,
+      MemoryAdmission admission) {
     this.term = term;
     this.finder = finder;
     this.definitions = definitions;
@@ -49,6 +54,7 @@ final class CandidateChecker {
     this.waits = waits;
     this.leases = leases;
     this.starvedTasks = starvedTasks;
+    this.admission = admission;
     this.step = new CoalescedTask(term.loop(), this::runStep);
   }
 
@@ -60,7 +66,11 @@ final class CandidateChecker {
   }
 
   void runStep() {
-    for (int budget = STEP_SIZE; budget > 0 && finder.findBatch(batch); ) {
+    int staleCount = staleFacts.getCount();
+    // The search waits until repairs have freed rows. Deletes go on, since they end a shortage.
+    boolean isPaused = staleCount >= MIN_STALE_COUNT && !admission.hasRoomForRows();
+    int budget = STEP_SIZE;
+    while (budget > 0 && (isPaused ? finder.findDefinition(batch) : finder.findBatch(batch))) {
       LongArrayList hashes = batch.getFactHashes();
       budget -= 1 + hashes.size();
       switch (batch.getKind()) {
@@ -81,8 +91,11 @@ final class CandidateChecker {
         case FUNCTION_VERSION -> staleFacts.queueFactsOfReplacedVersions();
       }
     }
+    admission.recordAddedRows(Math.max(0, staleFacts.getCount() - staleCount));
     finder.endTurn();
-    queueStep();
+    if (!isPaused || budget <= 0) {
+      queueStep();
+    }
   }
 
   /** Applies a change to a fact that is already stale. Returns false if its record must be read. */

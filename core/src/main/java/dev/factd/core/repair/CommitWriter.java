@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.CommitHeader;
+import dev.factd.core.fact.FirstCommitSizes;
 import dev.factd.core.fact.RecordView;
 import dev.factd.core.inspect.RepairStatistics;
 import dev.factd.core.log.LeaderTerm;
@@ -44,6 +45,7 @@ final class CommitWriter {
   private final ClosureBuilder builder = new ClosureBuilder();
   private final ByteWriter writer = new ByteWriter();
   private long commitCount;
+  private String refusalReason = "";
   // The commits of one batch share a reading of the wall clock.
   private long clockNanos;
   private long clockMillis;
@@ -88,8 +90,9 @@ final class CommitWriter {
     MemorySize addedSize = computeGrowth(latest, commit, segment, postings);
     if (addedSize.getTotalBytes() > 0) {
       MemoryAdmission.Refusal refusal =
-          admission.tryReserve(addedSize, MemoryLevel.ofGrowth(addedSize.getTotalBytes()));
+          admission.tryReserve(addedSize, selectLevel(latest, commit, addedSize.getTotalBytes()));
       if (refusal != null) {
+        refusalReason = refusal.reason();
         term.encoder().release();
         return refusal.isTemporary() ? Status.AWAITS_MEMORY_REPORT : Status.LACKS_MEMORY;
       }
@@ -106,6 +109,21 @@ final class CommitWriter {
     commitCount++;
     statistics.recordCommit(task.createdNanos, now);
     return Status.COMMITTED;
+  }
+
+  private static MemoryLevel selectLevel(RecordView latest, RecordView commit, long addedBytes) {
+    boolean isAdmittedData =
+        latest.isCommitted()
+            ? addedBytes <= MemoryLevel.MAX_VARIATION_BYTES
+                && commit.getValueLength() <= latest.getValueLength()
+                && commit.hasSameDependencies(latest)
+            : addedBytes <= FirstCommitSizes.getAssumedBytes(latest);
+    return isAdmittedData ? MemoryLevel.REPAIR : MemoryLevel.ofGrowth(addedBytes);
+  }
+
+  /** Names the node and the limit that caused the last {@link Status#LACKS_MEMORY}. */
+  String getRefusalReason() {
+    return refusalReason;
   }
 
   /** Returns the hash of a changed key, which is {@link StaleFinder#UNKNOWN_KEY} in a segment. */

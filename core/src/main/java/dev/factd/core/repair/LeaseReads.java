@@ -154,7 +154,8 @@ final class LeaseReads {
         } else {
           lease.takePendingRead();
           lease.offer.getSession().answerRead(read.request, Outcome.OUTCOME_LIMIT_EXCEEDED);
-          leases.failForMemory(lease, lease.computation, "the closures of the inputs");
+          leases.failForMemory(
+              lease, lease.computation, "the closures of the inputs", e.getReason());
         }
         return;
       }
@@ -271,7 +272,8 @@ final class LeaseReads {
     } else if (refusal.isTemporary()) {
       leases.deferForMemory(lease, Outcome.OUTCOME_PARKED);
     } else {
-      leases.failForMemory(lease, read, "the inputs of a run that waits for an input fact");
+      leases.failForMemory(
+          lease, read, "the inputs of a run that waits for an input fact", refusal.reason());
     }
   }
 

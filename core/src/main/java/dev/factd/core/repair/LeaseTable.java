@@ -256,7 +256,7 @@ final class LeaseTable {
     } else if (refusal.isTemporary()) {
       deferForMemory(lease, cause);
     } else {
-      failForMemory(lease, computation, "the inputs of a failed run");
+      failForMemory(lease, computation, "the inputs of a failed run", refusal.reason());
     }
   }
 
@@ -264,12 +264,12 @@ final class LeaseTable {
    * Like {@link #fail}, because a node lacks the memory for {@code subject}. The inputs of a wide
    * run are not kept, since they would take more than that. No change of them ends the shortage.
    */
-  void failForMemory(ActiveLease lease, Computation computation, String subject) {
+  void failForMemory(ActiveLease lease, Computation computation, String subject, String reason) {
     boolean isWide = runAdmission.countKeys(computation) > RunAdmission.MAX_UNCOUNTED_KEY_COUNT;
     fail(
         lease,
         isWide ? computation.withoutAnyInput() : computation,
-        "a node lacks the memory for " + subject + "; see 'factd status'",
+        "a node lacks the memory for %s: %s. Delete data or add memory".formatted(subject, reason),
         Outcome.OUTCOME_LIMIT_EXCEEDED,
         isWide);
   }

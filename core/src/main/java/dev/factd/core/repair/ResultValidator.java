@@ -269,7 +269,8 @@ final class ResultValidator {
         yield Outcome.OUTCOME_FACT_CURRENT;
       }
       case LACKS_MEMORY -> {
-        leases.failForMemory(lease, computation, "a value of " + valueBytes + " bytes");
+        String subject = "a value of " + valueBytes + " bytes";
+        leases.failForMemory(lease, computation, subject, commits.getRefusalReason());
         yield Outcome.OUTCOME_LIMIT_EXCEEDED;
       }
       case AWAITS_MEMORY_REPORT -> {

@@ -118,7 +118,16 @@ public final class ShardRepairs {
         new StarvedTasks(term, tasks, leases, resolver, host::getShardCount, stalls::isStalled);
     checker =
         new CandidateChecker(
-            term, finder, definitions, staleFacts, tasks, causes, waits, leases, starvedTasks);
+            term,
+            finder,
+            definitions,
+            staleFacts,
+            tasks,
+            causes,
+            waits,
+            leases,
+            starvedTasks,
+            host.getMemoryAdmission());
     cycles = new CycleDetector(term, host, tasks, waits, parkedFacts, callbacks::hasReaders);
     publisher =
         new InputPublisher(

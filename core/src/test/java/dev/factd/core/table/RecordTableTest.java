@@ -69,6 +69,30 @@ class RecordTableTest {
   }
 
   @Test
+  void heapBytesEqualTheLargeRecordsAndTheSumOfTheAdmittedChanges() {
+    RecordTable table = new RecordTable(0);
+    Random random = new Random(1);
+    int[] lengths = new int[50];
+    long admittedBytes = 0;
+    for (int step = 0; step < 5_000; step++) {
+      int index = random.nextInt(lengths.length);
+      int length = random.nextInt(8) == 0 ? 0 : 8_192 + random.nextInt(-600, 600);
+      admittedBytes += MemorySize.ofRecordChange(lengths[index], length).heapBytes();
+      lengths[index] = length;
+      if (length == 0) {
+        table.remove(getHash(index));
+      } else {
+        table.put(getHash(index), new byte[length]);
+      }
+      table.compact(16);
+
+      assertThat(table.getMemorySize().heapBytes())
+          .isEqualTo(Arrays.stream(lengths).filter(stored -> stored > 8_192).sum())
+          .isEqualTo(admittedBytes);
+    }
+  }
+
+  @Test
   void countsTheBytesOfHugeRecordsSeparately() {
     RecordTable table = new RecordTable(4);
     table.put(getHash(0), new byte[100_000]);

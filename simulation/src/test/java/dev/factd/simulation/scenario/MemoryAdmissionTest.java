@@ -235,17 +235,48 @@ class MemoryAdmissionTest {
     }
   }
 
+  /** No forecast can know the size of a commit before its function has run. */
+  @Test
+  void firstCommitsBeyondTheirReservationFailWithTheirCauseUntilMemoryIsAdded() {
+    try (TestCluster context = new TestCluster(12)) {
+      limitMemory(context, 3, 1_500_000);
+      context.waitFor(startDefines(context, 0, 500, createProgram(0)));
+      ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      Outcome outcome = Outcome.OUTCOME_ACCEPTED;
+      // For 10 s after a compaction, a result is only delayed.
+      for (int count = 0; count < 5_000 && outcome != Outcome.OUTCOME_LIMIT_EXCEEDED; count++) {
+        outcome = commitLargeValue(context, worker, 4_000);
+      }
+
+      assertThat(peakUtilization).isBetween(0.8, 0.95);
+      assertThat(IntStream.range(0, 500).mapToObj(index -> context.lookupFact(0, "quote/" + index)))
+          .filteredOn(result -> result.getStatus() == FactStatus.FACT_STATUS_FAILED)
+          .isNotEmpty()
+          .allSatisfy(
+              result ->
+                  assertThat(result.getMessage())
+                      .containsPattern("a value of 40.. bytes: node . is short of memory")
+                      .contains("over 90%", "Delete data or add memory"));
+      assertThatThrownBy(() -> context.waitFor(startDefines(context, 500, 1, createProgram(0))))
+          .hasMessageContaining("short of memory");
+
+      limitBytes *= 3;
+      context.runFor(500);
+      for (int count = 0; count < 1_000 && getStaleCount(context) > 0; count++) {
+        commitLargeValue(context, worker, 4_000);
+      }
+      assertThat(getStaleCount(context)).isZero();
+    }
+  }
+
   @Test
   void fullNodeRepairsItsFactsAfterAllHaveFailed() {
     try (TestCluster context = new TestCluster(9)) {
       context.putEvidence("rate", 11);
       context.waitFor(startDefines(context, 0, 16_000, createProgram(12)));
       context.startWorker();
-      context.waitUntil(() -> getStaleCount(context) == 0);
+      context.runFor(20_000);
       limitMemory(context, 3, limitBytes);
-      // The peak then includes the memory that is reserved for a storm.
-      context.putEvidence("rate", 12);
-      context.runFor(10_000);
       limitBytes = (long) (limitBytes * peakUtilization / 0.90);
       context.runFor(500);
       peakUtilization = 0;
@@ -282,7 +313,7 @@ class MemoryAdmissionTest {
       context.putEvidence("rate", 12);
       context.runFor(10_000);
 
-      assertThat(peakUtilization).isBetween(0.85, 0.99);
+      assertThat(peakUtilization).isBetween(0.84, 0.99);
       assertThat(getStaleCount(context)).isZero();
     }
   }

@@ -34,6 +34,8 @@ public final class StaleFinder {
     final LongList changedHashes;
     final DependentSearch search = index.createSearch();
     int nextChange;
+    // The changes before it have had their turn in findDefinition.
+    int nextDefinition;
     long cause = UNKNOWN_KEY;
     CandidateBatch.Kind kind = CandidateBatch.Kind.DEPENDENTS;
 
@@ -179,6 +181,20 @@ public final class StaleFinder {
       return false;
     }
     return true;
+  }
+
+  /** Like {@link #findBatch}, but only passes on the deletes and redefinitions of the jobs. */
+  public boolean findDefinition(CandidateBatch batch) {
+    for (Job job : jobs) {
+      while (job.nextDefinition < job.changedHashes.size()) {
+        long hash = job.changedHashes.getLong(job.nextDefinition++);
+        if (KeyHash.getKind(hash) == KeyHash.FACT) {
+          batch.reset(CandidateBatch.Kind.DEFINITIONS, hash).add(hash);
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The jobs and the scan take turns, so a small change is not queued behind a storm. */

@@ -1,18 +1,24 @@
 package dev.factd.core.repair.input;
 
+import dev.factd.core.memory.MemoryAdmission;
+
 /** The closure segments of an input cannot be copied to the reading shard now. */
 public final class ImportRefusedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  private final boolean isTemporary;
+  private final transient MemoryAdmission.Refusal refusal;
 
-  ImportRefusedException(boolean isTemporary) {
+  ImportRefusedException(MemoryAdmission.Refusal refusal) {
     super(null, null, false, false);
-    this.isTemporary = isTemporary;
+    this.refusal = refusal;
   }
 
-  /** Whether the import waits only for the log, or for the next memory reports. */
+  /** See {@link MemoryAdmission.Refusal}. */
   public boolean isTemporary() {
-    return isTemporary;
+    return refusal.isTemporary();
+  }
+
+  public String getReason() {
+    return refusal.reason();
   }
 }

@@ -223,7 +223,7 @@ public final class InputResolver {
       return isComplete;
     }
     if (waitsForLog && term.log().isFull()) {
-      throw new ImportRefusedException(true);
+      throw new ImportRefusedException(new MemoryAdmission.Refusal("the log is full", true));
     }
     // The postings of a segment take about as much as its encoding.
     MemorySize size =
@@ -233,7 +233,7 @@ public final class InputResolver {
             .reduce(MemorySize.ZERO, MemorySize::plus);
     MemoryAdmission.Refusal refusal = admission.tryReserve(size, MemoryLevel.VARIATION);
     if (refusal != null) {
-      throw new ImportRefusedException(refusal.isTemporary());
+      throw new ImportRefusedException(refusal);
     }
     missing.forEach(index::addSegment);
     Runnable endStep = () -> admission.endStep(size);
