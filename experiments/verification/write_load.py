@@ -212,7 +212,10 @@ def run_write_load(cluster: LocalCluster, generator: random.Random, duration_s: 
     groups = [AtomicGroup(raw_client, create_generator(), key_count, counts) for key_count in (3, 5000, 40_000)]
     pointers = [PointerWriter(client, cache, create_generator(), f"pointer{index}", counts) for index in range(3)]
     loads: list[RetryingWriter | AtomicGroup | PointerWriter] = [*writers, *groups, *pointers]
-    client.define_all(definition for load in loads for definition in load.create_definitions())
+    definitions = [definition for load in loads for definition in load.create_definitions()]
+    client.define_all(definitions)
+    # No wait covers a fact before its first run.
+    client.lookup_all([definition.key for definition in definitions], wait_s=90)
     steps: list[Callable[[], object]] = [inject_fault]
     steps += [writer.run_step for writer in writers] + [pointer.run_step for pointer in pointers]
     steps += [step for group in groups for step in (group.write_generation, group.check_reads)]
