@@ -33,7 +33,7 @@ Eager marks need a hand-off to each follower for each revision, and kept 38 fals
 ## Decisions
 
 - **Postings are removed.** The index is a function of the stored records, so nothing is ever rebuilt, and a follower's memory is bounded.
-- **Postings are sorted and bit-packed** in blocks of up to 2,048, each with an unsorted buffer. A search of a key with a million dependents is a cursor, not a copy.
+- **Postings are sorted and bit-packed** in blocks of up to 65,536, each with an unsorted buffer. A search of a key with a million dependents is a cursor, not a copy.
 - **Key sets are shared.** A fact has one posting for all its functions. A wide commit that repeats its keys adds one posting, where it added one for each key.
 - **The leader logs whether a commit keeps its keys.** A replica then reads neither record.
 - **A commit with new keys is checked when it applies,** if a revision has arrived since its validation. A revision counts as processed only after the earlier writes have applied.
@@ -43,10 +43,26 @@ Eager marks need a hand-off to each follower for each revision, and kept 38 fals
 - **A step of the leader checks 256 candidates,** not 1,024, which took 4 ms. In virtual time, a storm took as long and sent as many messages.
 - **The keys of one revision visit a shared segment once.** 1,000 keys behind one segment used to visit each dependent 1,000 times.
 
+## Larger blocks
+
+With blocks of 2,048 postings, a shard of 3 million quotes had 20,000 of them. Each addition missed the cache on the search, the block and its buffer. Blocks now grow
+to 65,536 postings, so the ends of all buffers stay in the cache, and a merge streams through its block in frames of 128 differences. A first commit no longer sorts its closure,
+and the searches of its ten postings overlap.
+
+`experiments/run dev.factd.core.index.IndexBuildBenchmark 3000000`, three alternating runs on a busy machine, in thread CPU time:
+
+| For each quote | Before | After |
+| --- | --- | --- |
+| Index of a first commit, µs | 4.1, 4.4, 5.4 | 2.1, 3.1, 3.1 |
+| Build after a restart, µs | 3.0, 3.8, 6.4 | 2.0, 3.5, 2.2 |
+| Index bytes | 58-61 | 50-52 |
+
+Storing the index in snapshots was rejected on paper: every snapshot would grow by a quarter, and blocks would need a copy on write.
+
 ## Costs and remaining work
 
 - Every replica indexes each first commit, and the index takes twice as much memory in total. Both work against the targets for load time and memory.
-- A restarted replica builds its index in one pass, of 25 s for 4.4 million facts. If all replicas restart together, repairs wait for that pass, as they did for the scan.
+- A restarted replica builds its index in one pass, of about 10 s for 4.4 million facts. If all replicas restart together, repairs wait for that pass, as they did for the scan.
 - Queuing 128 postings, so that their cache misses overlap, gave 7.2 s against 8.2 s in one run. That is within the noise of that machine, and was not kept.
 - A killed leader on `fulwood-one-machine.json` has not been timed.
 

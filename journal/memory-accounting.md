@@ -23,16 +23,28 @@ It cannot be known, so the only choice is where to be wrong.
 | The value limit of 1 MiB | It is safe, and refuses an import after 20,000 facts. |
 | **1 KiB, or 192 bytes and 32 for each hint, until the function has two commits** | Chosen. A wrong guess is a refusal that names its remedy, and that ends once the workers run. |
 
-A function whose commits exceed 1 KiB can still overfill a node, if all its facts are defined before the first one runs. Those facts are FAILED
-with a message, and the node keeps running.
+A function whose commits exceed 1 KiB can still overfill a node, if all its facts are defined before the first one runs. That is inherent, with or without
+hints, since only a run shows the size of a value. Those facts are FAILED with a message that names the node, its limit and the remedy. Further definitions
+are refused, and the facts get their values once there is room. A test covers all three.
 
 The mean leaves out the largest commit. With the plain mean, one value of 1 MB among 20 facts forecast 19 MB.
+
+## A node that lacks the reserve for a storm
+
+A node has less than its reserve if its limit was lowered, or if first commits were larger than expected. With the set-up that the test of mass failures had in 0.5.0,
+3,118 of 16,000 facts then stayed stale at 79% of the limit: the reserve for a storm made the node look full, and refused the repairs that would end one.
+
+| Change | Why |
+| --- | --- |
+| `MemoryLevel.REPAIR` leaves the reserve out. | It covers first commits within their reservation, and commits whose versions alone are longer. Neither can grow without bound. |
+| A page of status rows is freed with its last row. | All pages used to stay until the last stale fact was repaired, and could themselves keep that from happening. |
+| The search for stale facts pauses at 90%, if the reserve does not fit. | With only the first two changes, the test's next storm reached 107%. A shard keeps 1,024 stale facts, and deletes go on. |
 
 ## Wrong guesses
 
 - The test of mass failures passed after the status rows, and failed after the record grew by 19 bytes. I suspected the withdrawals. They added
   3% to the table; the rest was the storm's rows, 141 bytes a fact at this small size. The test had set its limit while the load was still
-  running, so it had included most rows by accident. It now measures a whole storm first, and a second test reaches the level by admitted steps.
+  running, so it had included most rows by accident. Measuring a whole storm first made it pass, but hid the bug above.
 - A withdrawal that never changes its cell would need 8 spare bytes in every commit, or would have to overwrite the commit's time. Neither was built.
 
 ## Records above 8 KiB stay on the heap
