@@ -4,7 +4,9 @@ import dev.factd.core.admission.RequestQueue;
 import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
+import dev.factd.core.root.FlatChange;
 import dev.factd.core.wire.CollisionQuery;
+import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
@@ -113,7 +115,8 @@ final class ClientWrites {
   /** Returns the revision of an empty write, which exceeds that of every acknowledged one. */
   CompletableFuture<Long> createRequestId() {
     return CompletableFuture.completedFuture(WriteRequest.newBuilder().setMaxHoldMs(0).build())
-        .thenComposeAsync(request -> appendWrite(request, Cancellation.NONE), member.loop)
+        .thenComposeAsync(
+            request -> appendWrite(FlatChange.encodeWrite(request), Cancellation.NONE), member.loop)
         .thenApply(WriteResponse::getRevision);
   }
 
@@ -128,29 +131,30 @@ final class ClientWrites {
 
   private CompletableFuture<WriteResponse> queueWrite(
       WriteRequest request, Cancellation cancellation) {
+    LoggedWrite write = FlatChange.encodeWrite(request);
     return queue.submitRequest(
         WRITE_COST + request.getChangesCount(),
         cancellation,
-        () -> appendWrite(request, cancellation));
+        () -> appendWrite(write, cancellation));
   }
 
   /** Runs on the node loop. */
   private CompletableFuture<WriteResponse> appendWrite(
-      WriteRequest request, Cancellation cancellation) {
+      LoggedWrite write, Cancellation cancellation) {
     CompletableFuture<WriteResponse> future = new CompletableFuture<>();
-    member.root.submitWrite(withId(request), cancellation, future);
+    member.root.submitWrite(withId(write), cancellation, future);
     return future;
   }
 
-  private WriteRequest withId(WriteRequest request) {
-    if (request.hasId()) {
-      return request;
+  private LoggedWrite withId(LoggedWrite write) {
+    if (write.getRequest().hasId()) {
+      return write;
     }
     WriteId.Builder id =
         WriteId.newBuilder()
             .setClientId(clientId)
             .setSequence(lastSequence.incrementAndGet())
             .setBaseRevision(member.getEvidence().getRevision());
-    return request.toBuilder().setId(id).build();
+    return write.toBuilder().setRequest(write.getRequest().toBuilder().setId(id)).build();
   }
 }

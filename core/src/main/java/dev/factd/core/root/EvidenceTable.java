@@ -139,15 +139,17 @@ public final class EvidenceTable {
     }
   }
 
-  /** Starts to load all that a change of each evidence key in {@code hashes} reads and writes. */
+  /** Starts to load the records of a few evidence keys. */
+  public void prefetchRecords(LongList hashes) {
+    rows.records[KeyHash.EVIDENCE].prefetchAll(hashes);
+  }
+
+  /** Starts to load all that a change of a few evidence keys writes. */
   void prefetchRows(LongList hashes) {
-    for (int start = 0; start < hashes.size(); start += PREFETCH_GROUP_SIZE) {
-      LongList group = hashes.subList(start, Math.min(hashes.size(), start + PREFETCH_GROUP_SIZE));
-      for (int index = 0; index < group.size(); index++) {
-        rows.versions[KeyHash.EVIDENCE].prefetch(group.getLong(index));
-      }
-      rows.records[KeyHash.EVIDENCE].prefetchAll(group);
+    for (int index = 0; index < hashes.size(); index++) {
+      rows.versions[KeyHash.EVIDENCE].prefetch(hashes.getLong(index));
     }
+    prefetchRecords(hashes);
   }
 
   public boolean isTombstone(long hash) {
@@ -243,7 +245,8 @@ public final class EvidenceTable {
     rows.put(hash, record, record.encode(writer));
     recentChanges.setRelease((int) (changeCount.get() % RECENT_CHANGE_COUNT), hash);
     // A function has many entries, so its change voids the cached checks of closures.
-    changeCount.addAndGet(KeyHash.getKind(hash) == KeyHash.FUNCTION ? RECENT_CHANGE_COUNT : 1);
+    changeCount.setRelease(
+        changeCount.get() + (KeyHash.getKind(hash) == KeyHash.FUNCTION ? RECENT_CHANGE_COUNT : 1));
   }
 
   void setRevision(long revision) {

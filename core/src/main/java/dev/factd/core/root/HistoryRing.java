@@ -1,7 +1,5 @@
 package dev.factd.core.root;
 
-import dev.factd.core.table.NativeMemory;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -49,17 +47,6 @@ final class HistoryRing {
       slot = nextSlots[slot];
     }
     return slot;
-  }
-
-  /** Starts to load what {@link #findSlot} reads, so that the cache misses of a batch overlap. */
-  void prefetchAll(LongList identities) {
-    int[] slots = new int[identities.size()];
-    Arrays.setAll(slots, index -> firstSlots[getBucket(identities.getLong(index))]);
-    for (int slot : slots) {
-      if (slot != NO_SLOT) {
-        NativeMemory.retainLoad(getField(slot, IDENTITY_FIELD) + nextSlots[slot]);
-      }
-    }
   }
 
   /** Returns the slot of the entry that the next one will replace, or {@link #NO_SLOT}. */

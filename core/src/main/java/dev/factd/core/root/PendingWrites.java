@@ -4,11 +4,12 @@ import dev.factd.core.admission.ScanPacer;
 import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.wire.LoggedWrite;
+import dev.factd.core.wire.LoggedWrites;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
-import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ final class PendingWrites {
   private static final long MAX_MESSAGE_BYTES = 1 << 20;
 
   private static final class Write {
-    WriteRequest request;
+    LoggedWrite encoded;
     final long arrivalNanos;
     final List<CompletableFuture<WriteResponse>> futures = new ArrayList<>(1);
     final List<Cancellation> cancellations = new ArrayList<>(1);
@@ -38,8 +39,12 @@ final class PendingWrites {
     boolean mayBeApplied;
     long resendNanos;
 
-    Write(WriteRequest request, long arrivalNanos) {
-      this.request = request;
+    WriteRequest getRequest() {
+      return encoded.getRequest();
+    }
+
+    Write(LoggedWrite encoded, long arrivalNanos) {
+      this.encoded = encoded;
       this.arrivalNanos = arrivalNanos;
       this.resendNanos = arrivalNanos;
     }
@@ -47,13 +52,13 @@ final class PendingWrites {
 
   private final EventLoop loop;
   private final ScanPacer scanPacer;
-  private final Predicate<WriteRequests> sender;
+  private final Predicate<LoggedWrites> sender;
   private final Predicate<WriteId> hasResult;
   private final Long2ObjectLinkedOpenHashMap<Write> writes = new Long2ObjectLinkedOpenHashMap<>();
   private final List<Write> unsent = new ArrayList<>();
 
   /** {@code sender} returns false if no root leader is known. */
-  PendingWrites(EventLoop loop, Predicate<WriteRequests> sender, Predicate<WriteId> hasResult) {
+  PendingWrites(EventLoop loop, Predicate<LoggedWrites> sender, Predicate<WriteId> hasResult) {
     this.loop = loop;
     this.sender = sender;
     this.hasResult = hasResult;
@@ -61,25 +66,26 @@ final class PendingWrites {
   }
 
   void addWrite(
-      WriteRequest request, Cancellation cancellation, CompletableFuture<WriteResponse> future) {
+      LoggedWrite encoded, Cancellation cancellation, CompletableFuture<WriteResponse> future) {
+    WriteRequest request = encoded.getRequest();
     long identity = WriteHistory.identify(request.getId());
     Write write = writes.get(identity);
     if (write == null || write.futures.isEmpty()) {
-      write = new Write(request, loop.getNanoTime());
+      write = new Write(encoded, loop.getNanoTime());
       writes.put(identity, write);
     } else if (!write
-        .request
+        .getRequest()
         .getPreviousSequencesList()
         .equals(request.getPreviousSequencesList())) {
-      write.request = request;
+      write.encoded = encoded;
     }
     write.futures.add(future);
     write.cancellations.add(cancellation);
     queueSend(write);
   }
 
-  void completeWrite(WriteRequest request, WriteResponse response) {
-    Write write = writes.isEmpty() ? null : writes.remove(WriteHistory.identify(request.getId()));
+  void completeWrite(WriteId id, WriteResponse response) {
+    Write write = writes.isEmpty() ? null : writes.remove(WriteHistory.identify(id));
     if (write == null) {
       return;
     }
@@ -107,13 +113,13 @@ final class PendingWrites {
       long timeout = write.wasSent && isHealthy ? TIMEOUT_NANOS : UNSENT_TIMEOUT_NANOS;
       write.cancellations.removeIf(Cancellation::isCancelled);
       if (now - write.arrivalNanos > timeout || write.cancellations.isEmpty()) {
-        writes.remove(WriteHistory.identify(write.request.getId()));
+        writes.remove(WriteHistory.identify(write.getRequest().getId()));
         failWrite(write, "no root leader committed the write in time");
       } else if (now - write.resendNanos >= 0) {
         if (write.futures.isEmpty()) {
-          writes.remove(WriteHistory.identify(write.request.getId()));
+          writes.remove(WriteHistory.identify(write.getRequest().getId()));
         } else if (now - write.arrivalNanos > UNSENT_TIMEOUT_NANOS
-            && lacksPreviousWrite(write.request)) {
+            && lacksPreviousWrite(write.getRequest())) {
           // It stays for a while without futures, so that its successors wait for its retry.
           failWrite(write, "a write in previous_sequences has not arrived");
           write.resendNanos = now + UNSENT_TIMEOUT_NANOS;
@@ -152,10 +158,10 @@ final class PendingWrites {
     List<Write> queued = unsent.stream().filter(write -> !write.futures.isEmpty()).toList();
     unsent.clear();
     for (int start = 0, end = 0; start < queued.size(); start = end) {
-      WriteRequests.Builder message = WriteRequests.newBuilder();
+      LoggedWrites.Builder message = LoggedWrites.newBuilder();
       for (long bytes = 0; end < queued.size() && bytes < MAX_MESSAGE_BYTES; end++) {
-        message.addRequests(queued.get(end).request);
-        bytes += queued.get(end).request.getSerializedSize();
+        message.addWrites(queued.get(end).encoded);
+        bytes += queued.get(end).encoded.getSerializedSize();
       }
       if (!sender.test(message.build())) {
         return;

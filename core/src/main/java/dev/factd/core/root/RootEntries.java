@@ -1,11 +1,13 @@
 package dev.factd.core.root;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.api.MessageDecoder;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
+import dev.factd.protocol.WriteRequest;
 
 /** Encodes and decodes the payloads of the root log. */
 final class RootEntries {
@@ -14,7 +16,9 @@ final class RootEntries {
   private RootEntries() {}
 
   static RootEntry decodeEntry(ByteString payload) throws InvalidProtocolBufferException {
-    return DECODER.decodeStored(payload.newCodedInput());
+    CodedInputStream input = payload.newCodedInput();
+    input.enableAliasing(true);
+    return DECODER.decodeStored(input);
   }
 
   /**
@@ -23,7 +27,8 @@ final class RootEntries {
    */
   static byte[] encodeEntry(RootEntry entry) {
     byte[] payload = entry.toByteArray();
-    if (isDecodable(UnsafeByteOperations.unsafeWrap(payload))) {
+    if ((!entry.hasLayout() && entry.getWritesList().stream().allMatch(RootEntries::isShallow))
+        || isDecodable(UnsafeByteOperations.unsafeWrap(payload))) {
       return payload;
     }
     RootEntry.Builder remainder = entry.toBuilder().clearWrites();
@@ -36,6 +41,19 @@ final class RootEntries {
       }
     }
     return remainder.build().toByteArray();
+  }
+
+  /** Only unknown fields can nest beyond the decoder's limit. */
+  private static boolean isShallow(LoggedWrite write) {
+    WriteRequest request = write.getRequest();
+    boolean isShallow =
+        request.getUnknownFields().isEmpty()
+            && request.getId().getUnknownFields().isEmpty()
+            && request.getStage().getUnknownFields().isEmpty();
+    for (int index = 0; index < request.getConditionsCount(); index++) {
+      isShallow &= request.getConditions(index).getUnknownFields().isEmpty();
+    }
+    return isShallow;
   }
 
   private static boolean isDecodable(ByteString payload) {

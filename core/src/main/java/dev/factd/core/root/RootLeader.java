@@ -3,10 +3,10 @@ package dev.factd.core.root;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
-import dev.factd.protocol.Change;
-import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteId;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -55,8 +55,8 @@ final class RootLeader {
     this.table = state.table;
     this.flush = new CoalescedTask(loop, this::flushEntry);
     this.flushTimer = new CoalescedTask(loop, this::queueFlush);
-    this.coalescer = new WriteCoalescer(loop, state.holdPolicies, this::addWrites);
-    this.sequencer = new WriteSequencer(state::hasResult, this::coalesceWrite);
+    this.coalescer = new WriteCoalescer(loop, state, this::addWrites);
+    this.sequencer = new WriteSequencer(state::hasResult, coalescer::submitWrite);
     this.expirer = new RecordExpirer(this, table);
   }
 
@@ -66,9 +66,9 @@ final class RootLeader {
   }
 
   /** Drops the write under overload: its origin bounds its own queue, and sends it again. */
-  void submitWrite(WriteRequest request) {
+  void submitWrite(LoggedWrite write) {
     if (unsentBytes < MAX_QUEUED_BYTES) {
-      sequencer.submitWrite(request);
+      sequencer.submitWrite(write);
     }
   }
 
@@ -102,27 +102,8 @@ final class RootLeader {
     queueFlush();
   }
 
-  void onWriteApplied(WriteRequest request) {
-    sequencer.onWriteApplied(request);
-  }
-
-  /** No repair gains from holding a renewal, and an abort must not wait. */
-  private void coalesceWrite(WriteRequest request) {
-    boolean isUrgent =
-        isRenewal(request)
-            || (request.getChangesCount() == 1 && request.getChanges(0).hasChangeRollout());
-    coalescer.submitWrite(isUrgent ? request.toBuilder().setMaxHoldMs(0).build() : request);
-  }
-
-  private boolean isRenewal(WriteRequest request) {
-    for (Change change : request.getChangesList()) {
-      RootRecord row =
-          change.getPut().getTtlMs() == 0 ? null : table.getRecord(Changes.getHash(change));
-      if (row == null || row.isDeleted() || !row.value().equals(change.getPut().getValue())) {
-        return false;
-      }
-    }
-    return true;
+  void onWriteApplied(WriteId id) {
+    sequencer.onWriteApplied(id);
   }
 
   /**
@@ -135,7 +116,7 @@ final class RootLeader {
       if (index == writes.size() - 1
           || isDeployment(writes.get(index))
           || isDeployment(writes.get(index + 1))) {
-        unsentGroups.add(writes.subList(startIndex, index + 1));
+        unsentGroups.add(writes.size() == 1 ? writes : writes.subList(startIndex, index + 1));
         startIndex = index + 1;
       }
     }
@@ -144,8 +125,8 @@ final class RootLeader {
   }
 
   private static boolean isDeployment(LoggedWrite write) {
-    for (Change change : write.getRequest().getChangesList()) {
-      if (change.hasSetFunctionVersion() || change.hasChangeRollout()) {
+    for (int index = 0; index < write.getKeyHashesCount(); index++) {
+      if (KeyHash.getKind(write.getKeyHashes(index)) == KeyHash.FUNCTION) {
         return true;
       }
     }
@@ -214,14 +195,15 @@ final class RootLeader {
     if (writes.size() == 1) {
       return false;
     }
-    LongOpenHashSet hashes = new LongOpenHashSet();
+    LongOpenHashSet hashes =
+        new LongOpenHashSet(writes.stream().mapToInt(LoggedWrite::getKeyHashesCount).sum());
     for (LoggedWrite write : writes) {
       if (write.getRequest().hasStage()) {
         return true;
       }
-      for (Change change : write.getRequest().getChangesList()) {
-        if ((change.hasPut() || change.hasDeleteEvidence())
-            && !hashes.add(Changes.getHash(change))) {
+      for (int index = 0; index < write.getKeyHashesCount(); index++) {
+        long hash = write.getKeyHashes(index);
+        if (KeyHash.getKind(hash) == KeyHash.EVIDENCE && !hashes.add(hash)) {
           return true;
         }
       }

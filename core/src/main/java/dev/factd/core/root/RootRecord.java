@@ -108,6 +108,10 @@ public record RootRecord(
     return writer.takeBytes();
   }
 
+  boolean hasValue(ByteString other) {
+    return !isDeleted && value.equals(other);
+  }
+
   /** Whether the row is dropped after a sweep. A fact's shard keeps what its row said. */
   boolean isTombstone(long hash) {
     return isDeleted || KeyHash.getKind(hash) == KeyHash.FACT;

@@ -18,13 +18,14 @@ import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.Leadership;
+import dev.factd.core.wire.LoggedWrite;
+import dev.factd.core.wire.LoggedWrites;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.core.wire.Sync;
 import dev.factd.protocol.NodeStatus;
-import dev.factd.protocol.WriteRequest;
-import dev.factd.protocol.WriteRequests;
+import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteResponse;
 import java.io.IOException;
 import java.io.InputStream;
@@ -218,19 +219,19 @@ public final class RootReplica implements StateMachine {
             .build();
   }
 
-  /** Completes {@code future} when the write is stable. {@code request} must have an id. */
+  /** Completes {@code future} when the write is stable. {@code write} must have an id. */
   public void submitWrite(
-      WriteRequest request, Cancellation cancellation, CompletableFuture<WriteResponse> future) {
-    WriteResponse earlier = state.history.findResult(request.getId());
+      LoggedWrite write, Cancellation cancellation, CompletableFuture<WriteResponse> future) {
+    WriteResponse earlier = state.history.findResult(write.getRequest().getId());
     // Only a later revision shows that an epoch, and so each write that it has applied, is stable.
     if (earlier != null && state.table.getRevision() > state.table.getRecoveryEpoch()) {
       future.complete(earlier);
     } else {
-      pendingWrites.addWrite(request, cancellation, future);
+      pendingWrites.addWrite(write, cancellation, future);
     }
   }
 
-  private boolean sendWrites(WriteRequests writes) {
+  private boolean sendWrites(LoggedWrites writes) {
     int leaderId = getLeaderId();
     if (leaderId == LeaderDirectory.NO_LEADER || !barrier.isHealthy()) {
       return false;
@@ -239,9 +240,9 @@ public final class RootReplica implements StateMachine {
     return true;
   }
 
-  public void receiveWrites(WriteRequests writes) {
+  public void receiveWrites(LoggedWrites writes) {
     if (leader != null) {
-      writes.getRequestsList().forEach(leader::submitWrite);
+      writes.getWritesList().forEach(leader::submitWrite);
     }
   }
 
@@ -265,20 +266,17 @@ public final class RootReplica implements StateMachine {
   private void applyStable(long revision, RootEntry entry) {
     boolean isLayoutChange = state.isLayoutChange(entry);
     RootState.Applied applied = state.applyEntry(revision, entry);
-    listener.onRevision(
-        revision,
-        applied.changedHashes().toLongArray(),
-        Changes.collectWrittenHashes(revision, applied));
+    listener.onRevision(revision, applied.changedHashes(), applied.writtenHashes());
     if (isLayoutChange) {
       listener.onLayoutChange(state.layout);
     }
     for (int index = 0; index < entry.getWritesCount(); index++) {
-      WriteRequest request = entry.getWrites(index).getRequest();
+      WriteId id = entry.getWrites(index).getRequest().getId();
       if (!isStartingEpoch) {
-        pendingWrites.completeWrite(request, applied.responses().get(index));
+        pendingWrites.completeWrite(id, applied.responses().get(index));
       }
       if (leader != null) {
-        leader.onWriteApplied(request);
+        leader.onWriteApplied(id);
       }
     }
   }

@@ -5,7 +5,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.core.api.MessageDecoder;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
-import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.Limits;
@@ -15,7 +14,6 @@ import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,38 +27,39 @@ final class StagedWrites {
   private StagedWrites() {}
 
   /**
-   * Returns {@code request} with its staged changes, followed by its own and the deletes of the
-   * parts, and without its stage. Returns {@code request} itself if a part is missing or invalid.
+   * Returns the staged changes of {@code request}, followed by {@code ownChanges} and the deletes
+   * of the parts, or null if a part is missing or invalid.
    */
-  static WriteRequest expandWrite(
-      WriteRequest request, LongFunction<@Nullable RootRecord> rowsByHash) {
+  static @Nullable List<FlatChange> expandChanges(
+      WriteRequest request, List<FlatChange> ownChanges, EntryRows rows) {
     Stage stage = request.getStage();
     List<ByteString> parts = new ArrayList<>();
-    List<Change> partDeletes = new ArrayList<>();
+    List<FlatChange> partDeletes = new ArrayList<>();
     for (int index = 0; index < stage.getPartCount(); index++) {
       String key = SystemKeys.getStageKey(stage.getId(), index);
-      RootRecord row = rowsByHash.apply(KeyHash.of(KeyHash.EVIDENCE, key));
+      partDeletes.add(FlatChange.of(Change.newBuilder().setDeleteEvidence(key).build()));
+      RootRecord row = rows.getRow(partDeletes.getLast().hash()).getLatestRow();
       if (row == null || row.isDeleted()) {
-        return request;
+        return null;
       }
       parts.add(row.value());
-      partDeletes.add(Change.newBuilder().setDeleteEvidence(key).build());
     }
-    List<Change> changes;
+    List<FlatChange> changes = new ArrayList<>();
     try {
-      changes = DECODER.decodeStored(ByteString.copyFrom(parts).newCodedInput()).getChangesList();
-      Requests.checkLimit("the number of changes", changes.size(), Limits.MAX_STAGED_CHANGE_COUNT);
-      changes.forEach(change -> checkChange(change, request));
+      List<Change> staged =
+          DECODER.decodeStored(ByteString.copyFrom(parts).newCodedInput()).getChangesList();
+      Requests.checkLimit("the number of changes", staged.size(), Limits.MAX_STAGED_CHANGE_COUNT);
+      for (Change change : staged) {
+        checkChange(change, request);
+        changes.add(FlatChange.of(change));
+      }
     } catch (InvalidProtocolBufferException | RequestException _) {
-      return request;
+      return null;
     }
-    return request.toBuilder()
-        .clearStage()
-        .clearChanges()
-        .addAllChanges(changes)
-        .addAllChanges(request.getChangesList())
-        .addAllChanges(partDeletes)
-        .build();
+    rows.loadRows(changes);
+    changes.addAll(ownChanges);
+    changes.addAll(partDeletes);
+    return changes;
   }
 
   private static void checkChange(Change change, WriteRequest request) {

@@ -6,8 +6,6 @@ import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.protocol.Change;
-import dev.factd.protocol.ChangeKeys;
-import dev.factd.protocol.Condition;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.WriteRequest;
@@ -15,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
 /**
  * Holds writes to keys whose repairs are running, unacknowledged and invisible, and to the closures
@@ -35,7 +33,7 @@ final class WriteCoalescer {
   // One more write can merge all held writes into one entry, which must fit in a peer message.
   private static final long MAX_HELD_BYTES = Limits.MAX_MESSAGE_BYTES / 2;
 
-  private record HeldWrite(long order, long arrivalNanos, WriteRequest request) {}
+  private record HeldWrite(long order, long arrivalNanos, LoggedWrite write) {}
 
   /** Held writes that transitively share keys. They are published as one revision. */
   private static final class Group {
@@ -47,6 +45,7 @@ final class WriteCoalescer {
   }
 
   private final EventLoop loop;
+  private final EvidenceTable table;
   private final Map<String, Integer> holdPolicies;
   private final Consumer<List<LoggedWrite>> publisher;
   private final Long2ObjectLinkedOpenHashMap<HotKey> hotKeys = new Long2ObjectLinkedOpenHashMap<>();
@@ -59,22 +58,20 @@ final class WriteCoalescer {
   private long totalHeldCount;
   private long totalHeldMillis;
 
-  WriteCoalescer(
-      EventLoop loop, Map<String, Integer> holdPolicies, Consumer<List<LoggedWrite>> publisher) {
+  WriteCoalescer(EventLoop loop, RootState state, Consumer<List<LoggedWrite>> publisher) {
     this.loop = loop;
-    this.holdPolicies = holdPolicies;
+    this.table = state.table;
+    this.holdPolicies = state.holdPolicies;
     this.publisher = publisher;
   }
 
-  void submitWrite(WriteRequest request) {
+  void submitWrite(LoggedWrite write) {
+    if (hotKeys.isEmpty() && groups.isEmpty() && closureHolds.isEmpty()) {
+      publisher.accept(List.of(write));
+      return;
+    }
     long now = loop.getNanoTime();
-    Group group = new Group();
-    group.writes.add(new HeldWrite(arrivalCount++, now, request));
-    group.bytes = request.getSerializedSize();
-    group.arrivalNanos = now;
-    heldBytes += group.bytes;
-    boolean holdsNothing = hotKeys.isEmpty() && groups.isEmpty() && closureHolds.isEmpty();
-    long[] keys = holdsNothing ? new long[0] : getKeys(request);
+    long[] keys = getKeys(write);
     boolean mustWait = false;
     for (long key : keys) {
       HotKey hotKey = hotKeys.get(key);
@@ -83,7 +80,19 @@ final class WriteCoalescer {
               || closureHolds.containsKey(key)
               || (hotKey != null && !hotKey.isQuiet(now));
     }
-    group.deadlineNanos = now + (mustWait ? getMaxHoldNanos(request) : 0);
+    if (!mustWait) {
+      for (long key : keys) {
+        recordPublication(key, now);
+      }
+      publisher.accept(List.of(write));
+      return;
+    }
+    Group group = new Group();
+    group.writes.add(new HeldWrite(arrivalCount++, now, write));
+    group.bytes = write.getSerializedSize();
+    group.arrivalNanos = now;
+    heldBytes += group.bytes;
+    group.deadlineNanos = now + getMaxHoldNanos(write);
     for (long key : keys) {
       Group other = groupsByKey.get(key);
       if (other == null) {
@@ -170,25 +179,43 @@ final class WriteCoalescer {
     return remaining;
   }
 
-  private static long[] getKeys(WriteRequest request) {
-    return LongStream.concat(
-            request.getChangesList().stream().mapToLong(Changes::getHash),
-            request.getConditionsList().stream()
-                .map(Condition::getKey)
-                .mapToLong(key -> KeyHash.of(KeyHash.EVIDENCE, key)))
-        .toArray();
+  private static long[] getKeys(LoggedWrite write) {
+    int changeCount = write.getKeyHashesCount();
+    WriteRequest request = write.getRequest();
+    long[] keys = new long[changeCount + request.getConditionsCount()];
+    Arrays.setAll(
+        keys,
+        index ->
+            index < changeCount
+                ? write.getKeyHashes(index)
+                : KeyHash.of(
+                    KeyHash.EVIDENCE, request.getConditions(index - changeCount).getKey()));
+    return keys;
   }
 
-  private long getMaxHoldNanos(WriteRequest request) {
-    long millis = TimeUnit.NANOSECONDS.toMillis(ClosureHolds.MAX_HOLD_NANOS);
-    if (request.hasMaxHoldMs()) {
-      millis = Math.min(millis, Integer.toUnsignedLong(request.getMaxHoldMs()));
+  /** No repair gains from holding a renewal, and an abort must not wait. */
+  private boolean isUrgent(FlatChange change) {
+    RootRecord row = change.ttlMillis() == 0 ? null : table.getRecord(change.hash());
+    return change.kind() == Change.ChangeCase.CHANGE_ROLLOUT
+        || (row != null && row.hasValue(change.value()));
+  }
+
+  private long getMaxHoldNanos(LoggedWrite write) {
+    List<FlatChange> changes = new ArrayList<>(write.getKeyHashesCount());
+    FlatChange.decodeChanges(write, changes);
+    if (changes.stream().allMatch(this::isUrgent)) {
+      return 0;
     }
-    for (Change change : request.getChangesList()) {
+    long millis = TimeUnit.NANOSECONDS.toMillis(ClosureHolds.MAX_HOLD_NANOS);
+    if (write.getRequest().hasMaxHoldMs()) {
+      millis = Math.min(millis, Integer.toUnsignedLong(write.getRequest().getMaxHoldMs()));
+    }
+    for (FlatChange change : changes) {
+      String key = change.key().toStringUtf8();
       Integer limit = null;
       // The policies are sorted, so the last matching prefix is the longest.
       for (Map.Entry<String, Integer> policy : holdPolicies.entrySet()) {
-        if (ChangeKeys.getKey(change).startsWith(policy.getKey())) {
+        if (key.startsWith(policy.getKey())) {
           limit = policy.getValue();
         }
       }
@@ -213,24 +240,27 @@ final class WriteCoalescer {
     return target;
   }
 
+  private void recordPublication(long key, long now) {
+    HotKey hotKey = hotKeys.get(key);
+    if (hotKey != null) {
+      hotKey.recordPublication(now);
+    }
+  }
+
   private void publishGroup(Group group, long now) {
     groups.remove(group);
     heldBytes -= group.bytes;
     for (long key : group.keys) {
       groupsByKey.remove(key);
-      HotKey hotKey = hotKeys.get(key);
-      if (hotKey != null) {
-        hotKey.recordPublication(now);
-      }
+      recordPublication(key, now);
     }
     group.writes.sort(Comparator.comparingLong(HeldWrite::order));
     List<LoggedWrite> writes = new ArrayList<>(group.writes.size());
-    for (HeldWrite write : group.writes) {
-      int heldMillis = (int) TimeUnit.NANOSECONDS.toMillis(now - write.arrivalNanos());
+    for (HeldWrite held : group.writes) {
+      int heldMillis = (int) TimeUnit.NANOSECONDS.toMillis(now - held.arrivalNanos());
       totalHeldCount += Math.min(1, heldMillis);
       totalHeldMillis += heldMillis;
-      writes.add(
-          LoggedWrite.newBuilder().setRequest(write.request()).setHeldMs(heldMillis).build());
+      writes.add(held.write().toBuilder().setHeldMs(heldMillis).build());
     }
     publisher.accept(writes);
   }

@@ -3,14 +3,12 @@ package dev.factd.core.root;
 import static dev.factd.core.root.HistoryRing.NO_SLOT;
 
 import dev.factd.core.table.KeyHash;
-import dev.factd.core.wire.LoggedWrite;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -61,21 +59,6 @@ final class WriteHistory {
   /** Identifies a write in this history and in the queues before it. */
   static long identify(WriteId id) {
     return combine(id.getClientId(), id.getSequence());
-  }
-
-  /**
-   * Starts to load what applying {@code writes} reads. {@code hashesByWrite} is parallel to them.
-   */
-  void prefetchWrites(List<LoggedWrite> writes, List<long[]> hashesByWrite) {
-    LongArrayList identities = new LongArrayList(2 * writes.size());
-    for (int index = 0; index < writes.size(); index++) {
-      WriteId id = writes.get(index).getRequest().getId();
-      identities.add(identify(id));
-      for (long keyHash : hashesByWrite.get(index)) {
-        identities.add(combine(~id.getClientId(), keyHash));
-      }
-    }
-    ring.prefetchAll(identities);
   }
 
   @Nullable WriteResponse findResult(WriteId id) {
@@ -145,6 +128,10 @@ final class WriteHistory {
         response.toBuilder().setIsOverwritten(true).setIsRevisionReserved(isRevisionReserved));
   }
 
+  boolean mayHaveLaterClaim(WriteId id) {
+    return true;
+  }
+
   /** Whether a later write of the same client has changed the key. */
   boolean isOvertaken(WriteId id, long keyHash) {
     long identity = combine(~id.getClientId(), keyHash);
@@ -170,11 +157,11 @@ final class WriteHistory {
   }
 
   /** Whether {@link #fenceAbandonedWrites} of a later write covers {@code request}. */
-  boolean isFenced(WriteRequest request, long[] changedHashes) {
+  boolean isFenced(WriteRequest request, List<FlatChange> changes) {
     if (claims.isEmpty()) {
       return false;
     }
-    for (long identity : listFences(request, changedHashes, CHANGE_FENCE, CONDITION_FENCE)) {
+    for (long identity : listFences(request, changes, CHANGE_FENCE, CONDITION_FENCE)) {
       if (claims.hasLaterClaim(identity, request.getId().getSequence())) {
         return true;
       }
@@ -186,13 +173,13 @@ final class WriteHistory {
    * Keeps the client's abandoned writes from testing a key that {@code request} changes, and from
    * changing a key that it tests. {@link #claimKey} orders only two changes of a key.
    */
-  void fenceAbandonedWrites(WriteRequest request, long[] changedHashes, long revision) {
+  void fenceAbandonedWrites(WriteRequest request, List<FlatChange> changes, long revision) {
     WriteId id = request.getId();
     long sequence = Math.min(request.getLastAbandonedSequence(), id.getSequence() - 1);
     if (sequence <= 0) {
       return;
     }
-    for (long identity : listFences(request, changedHashes, CONDITION_FENCE, CHANGE_FENCE)) {
+    for (long identity : listFences(request, changes, CONDITION_FENCE, CHANGE_FENCE)) {
       if (!claims.hasLaterClaim(identity, sequence)) {
         claims.addClaim(identity, id.getClientId(), sequence + 1, revision);
       }
@@ -201,12 +188,12 @@ final class WriteHistory {
 
   /** Returns the identity of one claim for each changed key and each condition. */
   private static long[] listFences(
-      WriteRequest request, long[] changedHashes, long changedKeySalt, long testedKeySalt) {
+      WriteRequest request, List<FlatChange> changes, long changedKeySalt, long testedKeySalt) {
     long clientId = request.getId().getClientId();
-    long[] identities = new long[changedHashes.length + request.getConditionsCount()];
+    long[] identities = new long[changes.size() + request.getConditionsCount()];
     int index = 0;
-    for (long hash : changedHashes) {
-      identities[index++] = combine(clientId ^ changedKeySalt, hash);
+    for (FlatChange change : changes) {
+      identities[index++] = combine(clientId ^ changedKeySalt, change.hash());
     }
     for (Condition condition : request.getConditionsList()) {
       identities[index++] =

@@ -2,6 +2,7 @@ package dev.factd.core.root;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import dev.factd.core.wire.LoggedWrite;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -24,18 +25,18 @@ final class WriteSequencer {
   private static final int OVERHEAD_BYTES = 1024;
 
   /** {@code missingIndex} is the index of the first previous sequence that is not admitted. */
-  private record DeferredWrite(WriteRequest request, int missingIndex) {
+  private record DeferredWrite(LoggedWrite write, int missingIndex) {
     long getMissingIdentity() {
-      return WriteHistory.identify(getPreviousId(request, missingIndex));
+      return WriteHistory.identify(getPreviousId(write.getRequest(), missingIndex));
     }
 
     long countBytes() {
-      return (long) request.getSerializedSize() + OVERHEAD_BYTES;
+      return (long) write.getSerializedSize() + OVERHEAD_BYTES;
     }
   }
 
   private final Predicate<WriteId> hasResult;
-  private final Consumer<WriteRequest> sink;
+  private final Consumer<LoggedWrite> sink;
 
   // Writes that are held or in flight. Their origins resend them until they are applied.
   private final LongOpenHashSet queuedIdentities = new LongOpenHashSet();
@@ -45,7 +46,7 @@ final class WriteSequencer {
   private final SetMultimap<Long, Long> deferredIdentitiesByMissing = LinkedHashMultimap.create();
   private long deferredBytes;
 
-  WriteSequencer(Predicate<WriteId> hasResult, Consumer<WriteRequest> sink) {
+  WriteSequencer(Predicate<WriteId> hasResult, Consumer<LoggedWrite> sink) {
     this.hasResult = hasResult;
     this.sink = sink;
   }
@@ -54,39 +55,40 @@ final class WriteSequencer {
     return request.getId().toBuilder().setSequence(request.getPreviousSequences(index)).build();
   }
 
-  /** {@code request} replaces a deferred attempt, whose previous writes may have failed since. */
-  void submitWrite(WriteRequest request) {
-    long identity = WriteHistory.identify(request.getId());
+  /** {@code write} replaces a deferred attempt, whose previous writes may have failed since. */
+  void submitWrite(LoggedWrite write) {
+    long identity = WriteHistory.identify(write.getRequest().getId());
     if (deferredWrites.containsKey(identity)) {
       removeDeferredWrite(identity);
     }
-    if (!queuedIdentities.contains(identity) && admitOrDeferWrite(identity, request, 0)) {
+    if (!queuedIdentities.contains(identity) && admitOrDeferWrite(identity, write, 0)) {
       resumeSuccessors(identity);
     }
   }
 
-  /** An earlier leader may have admitted {@code request}. */
-  void onWriteApplied(WriteRequest request) {
-    long identity = WriteHistory.identify(request.getId());
+  /** An earlier leader may have admitted the write. */
+  void onWriteApplied(WriteId id) {
+    long identity = WriteHistory.identify(id);
     queuedIdentities.remove(identity);
     resumeSuccessors(identity);
   }
 
   /** Returns whether the write was admitted. */
-  private boolean admitOrDeferWrite(long identity, WriteRequest request, int firstIndex) {
+  private boolean admitOrDeferWrite(long identity, LoggedWrite write, int firstIndex) {
+    WriteRequest request = write.getRequest();
     for (int index = firstIndex; index < request.getPreviousSequencesCount(); index++) {
       WriteId previousId = getPreviousId(request, index);
       if (!queuedIdentities.contains(WriteHistory.identify(previousId))
           && !hasResult.test(previousId)) {
-        deferWrite(identity, new DeferredWrite(request, index));
+        deferWrite(identity, new DeferredWrite(write, index));
         return false;
       }
     }
     queuedIdentities.add(identity);
     sink.accept(
         request.getPreviousSequencesCount() == 0
-            ? request
-            : request.toBuilder().clearPreviousSequences().build());
+            ? write
+            : write.toBuilder().setRequest(request.toBuilder().clearPreviousSequences()).build());
     return true;
   }
 
@@ -97,8 +99,8 @@ final class WriteSequencer {
     Queue<Long> successors = new ArrayDeque<>(deferredIdentitiesByMissing.get(identity));
     while (!successors.isEmpty()) {
       long successor = successors.remove();
-      DeferredWrite write = removeDeferredWrite(successor);
-      if (admitOrDeferWrite(successor, write.request(), write.missingIndex())) {
+      DeferredWrite deferred = removeDeferredWrite(successor);
+      if (admitOrDeferWrite(successor, deferred.write(), deferred.missingIndex())) {
         successors.addAll(deferredIdentitiesByMissing.get(successor));
       }
     }

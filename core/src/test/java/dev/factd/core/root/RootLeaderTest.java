@@ -43,9 +43,9 @@ class RootLeaderTest {
     List<WriteRequest> writes =
         LongStream.range(0, 150).mapToObj(index -> createWrite(index, "key" + index)).toList();
 
-    writes.forEach(leader::submitWrite);
+    writes.forEach(this::submitWrite);
     int firstCount = commitEntries();
-    writes.forEach(leader::submitWrite);
+    writes.forEach(this::submitWrite);
 
     // 128 MiB are queued, and 4 entries are in flight.
     assertThat(firstCount).isEqualTo(128 + 4);
@@ -55,7 +55,7 @@ class RootLeaderTest {
   @Test
   void entryWithTwoWritesOfAKeyReservesAnIndex() throws IOException {
     // The last two wait for the entries in flight, and then share one.
-    LongStream.range(0, 6).forEach(sequence -> leader.submitWrite(createWrite(sequence, "rate")));
+    LongStream.range(0, 6).forEach(sequence -> submitWrite(createWrite(sequence, "rate")));
 
     leader.onEntryCommitted(uncommittedPayloads.remove().length);
 
@@ -65,8 +65,8 @@ class RootLeaderTest {
 
   @Test
   void writeThatNoReplicaCouldDecodeIsNotAppended() throws IOException {
-    leader.submitWrite(createNestedWrite(200));
-    leader.submitWrite(createWrite(2, "fee"));
+    submitWrite(createNestedWrite(200));
+    submitWrite(createWrite(2, "fee"));
 
     assertThat(commitEntries()).isEqualTo(1);
   }
@@ -84,6 +84,10 @@ class RootLeaderTest {
     feed.applyStableEntries();
 
     assertThat(state.table.getVersion(KeyHash.of(KeyHash.EVIDENCE, "rate"))).isEqualTo(7);
+  }
+
+  private void submitWrite(WriteRequest request) {
+    leader.submitWrite(FlatChange.encodeWrite(request));
   }
 
   private WriteRequest createNestedWrite(int depth) {

@@ -6,7 +6,6 @@ import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.FeedEntry;
-import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Condition;
@@ -211,7 +210,7 @@ class RootStateTest {
 
     RootState.Applied applied = state.applyEntry(8, entry);
 
-    assertThat(applied.changedHashes().size()).isZero();
+    assertThat(applied.changedHashes()).isEmpty();
     assertThat(applied.responses().getFirst().getRevision()).isEqualTo(8);
     assertThat(applied.responses().getFirst().getVersion()).isEqualTo(7);
     assertThat(getRateVersion(state)).isEqualTo(7);
@@ -442,7 +441,7 @@ class RootStateTest {
   private static RootEntry createEntry(WriteRequest... requests) {
     RootEntry.Builder entry = RootEntry.newBuilder().setFormatVersion(RootState.FORMAT_VERSION);
     for (WriteRequest request : requests) {
-      entry.addWrites(LoggedWrite.newBuilder().setRequest(request));
+      entry.addWrites(FlatChange.encodeWrite(request));
     }
     return entry.build();
   }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.KeyHash;
-import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Condition;
@@ -44,8 +43,7 @@ class StagedWritesTest {
     assertThat(Stream.of("a", "b", "old").map(key -> getRow(key).version())).containsOnly(revision);
     assertThat(getRow("b").value()).isEqualTo(copyFromUtf8("3"));
     assertThat(state.table.getEvidenceCount()).isEqualTo(2);
-    assertThat(Changes.collectWrittenHashes(revision, applied))
-        .contains(KeyHash.of(KeyHash.EVIDENCE, "a"));
+    assertThat(applied.writtenHashes()).contains(KeyHash.of(KeyHash.EVIDENCE, "a"));
     assertThat(applyEntry(request).responses()).as("a retry").isEqualTo(applied.responses());
   }
 
@@ -156,7 +154,7 @@ class StagedWritesTest {
         ++revision,
         RootEntry.newBuilder()
             .setFormatVersion(RootState.FORMAT_VERSION)
-            .addWrites(LoggedWrite.newBuilder().setRequest(request))
+            .addWrites(FlatChange.encodeWrite(request))
             .build());
   }
 

@@ -12,7 +12,6 @@ import dev.factd.protocol.Put;
 import dev.factd.protocol.WriteRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class WriteCoalescerTest {
@@ -25,18 +24,20 @@ class WriteCoalescerTest {
     WriteCoalescer coalescer =
         new WriteCoalescer(
             new StoppedLoop(),
-            Map.of(),
+            new RootState(new EvidenceTable()),
             writes -> entries.add(RootEntry.newBuilder().addAllWrites(writes).build()));
     WriteRequest.Builder mergingWrite = WriteRequest.newBuilder();
     for (int index = 0; index < HOT_KEY_COUNT; index++) {
       String key = "rate/" + index;
       coalescer.recordReport(
           RepairReport.newBuilder().addRunningKeyHashes(KeyHash.of(KeyHash.EVIDENCE, key)).build());
-      coalescer.submitWrite(WriteRequest.newBuilder().addChanges(createPut(key, VALUE)).build());
+      coalescer.submitWrite(
+          FlatChange.encodeWrite(
+              WriteRequest.newBuilder().addChanges(createPut(key, VALUE)).build()));
       mergingWrite.addChanges(createPut(key, index < 7 ? VALUE : ByteString.EMPTY));
     }
 
-    coalescer.submitWrite(mergingWrite.build());
+    coalescer.submitWrite(FlatChange.encodeWrite(mergingWrite.build()));
 
     assertThat(entries.stream().mapToInt(RootEntry::getWritesCount).sum())
         .isEqualTo(HOT_KEY_COUNT + 1);

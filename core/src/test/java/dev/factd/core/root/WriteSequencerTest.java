@@ -3,9 +3,8 @@ package dev.factd.core.root;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.factd.protocol.Change;
+import dev.factd.core.wire.LoggedWrite;
 import dev.factd.protocol.Limits;
-import dev.factd.protocol.Put;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
 import java.util.ArrayList;
@@ -21,16 +20,18 @@ class WriteSequencerTest {
   private final WriteSequencer sequencer =
       new WriteSequencer(
           id -> appliedSequences.contains(id.getSequence()),
-          request -> {
+          write -> {
+            WriteRequest request = write.getRequest();
             assertThat(request.getPreviousSequencesList()).isEmpty();
             admittedSequences.add(request.getId().getSequence());
           });
 
-  private static WriteRequest createWrite(long sequence, Long... previousSequences) {
-    return WriteRequest.newBuilder()
-        .setId(WriteId.newBuilder().setClientId(1).setSequence(sequence))
-        .addAllPreviousSequences(List.of(previousSequences))
-        .build();
+  private static LoggedWrite createWrite(long sequence, Long... previousSequences) {
+    return FlatChange.encodeWrite(
+        WriteRequest.newBuilder()
+            .setId(WriteId.newBuilder().setClientId(1).setSequence(sequence))
+            .addAllPreviousSequences(List.of(previousSequences))
+            .build());
   }
 
   @Test
@@ -52,7 +53,7 @@ class WriteSequencerTest {
     sequencer.submitWrite(createWrite(2, 1L));
 
     appliedSequences.add(1L);
-    sequencer.onWriteApplied(createWrite(1));
+    sequencer.onWriteApplied(createWrite(1).getRequest().getId());
 
     assertThat(admittedSequences).containsExactly(2L);
   }
@@ -71,10 +72,9 @@ class WriteSequencerTest {
   @Test
   void deferredWritesAreLimitedInSize() {
     ByteString value = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
-    Change put = Change.newBuilder().setPut(Put.newBuilder().setValue(value)).build();
     long writeCount = WriteSequencer.MAX_DEFERRED_BYTES / value.size();
     LongStream.range(2, 2 + writeCount)
-        .mapToObj(sequence -> createWrite(sequence, 1L).toBuilder().addChanges(put).build())
+        .mapToObj(sequence -> createWrite(sequence, 1L).toBuilder().setChanges(value).build())
         .forEach(sequencer::submitWrite);
 
     sequencer.submitWrite(createWrite(1));

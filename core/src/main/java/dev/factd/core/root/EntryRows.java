@@ -1,0 +1,218 @@
+package dev.factd.core.root;
+
+import com.google.protobuf.ByteString;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.Expiry;
+import dev.factd.core.wire.RolloutStep;
+import dev.factd.core.wire.RootEntry;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the rows that one root entry changes, and then publishes them. */
+final class EntryRows {
+  /** The cache misses of this many keys overlap. */
+  private static final int PREFETCH_GROUP_SIZE = 64;
+
+  private final EvidenceTable table;
+  private final long revision;
+  private final int formatVersion;
+  private final long wallClockMillis;
+  private final Long2ObjectOpenHashMap<PendingRow> rowsByHash;
+  private final ArrayList<PendingRow> rows;
+  private final LongArrayList group = new LongArrayList();
+
+  EntryRows(EvidenceTable table, long revision, RootEntry entry, int expectedCount) {
+    this.table = table;
+    this.revision = revision;
+    formatVersion = entry.getFormatVersion();
+    wallClockMillis = entry.getWallClockMs();
+    rowsByHash = new Long2ObjectOpenHashMap<>(expectedCount);
+    rows = new ArrayList<>(expectedCount);
+    entry.getExpiriesList().forEach(this::applyExpiry);
+    if (entry.hasRolloutStep()) {
+      applyRolloutStep(entry.getRolloutStep());
+    }
+  }
+
+  PendingRow getRow(long hash) {
+    PendingRow pending = rowsByHash.get(hash);
+    if (pending == null) {
+      pending = new PendingRow(hash, table);
+      rowsByHash.put(hash, pending);
+      rows.add(pending);
+    }
+    return pending;
+  }
+
+  /** Reads the published rows of {@code changes}. Apart, each would cost its own cache misses. */
+  void loadRows(List<FlatChange> changes) {
+    rowsByHash.ensureCapacity(changes.size());
+    for (int start = 0; start < changes.size(); start += PREFETCH_GROUP_SIZE) {
+      group.clear();
+      for (int index = start;
+          index < Math.min(changes.size(), start + PREFETCH_GROUP_SIZE);
+          index++) {
+        group.add(changes.get(index).hash());
+      }
+      table.prefetchRecords(group);
+      group.forEach(this::getRow);
+    }
+  }
+
+  private void applyExpiry(Expiry expiry) {
+    PendingRow pending = getRow(expiry.getKeyHash());
+    RootRecord row = pending.getPublishedRow();
+    if (row != null && row.writtenRevision() == expiry.getWrittenRevision()) {
+      pending.row = createTombstone(row.key());
+    }
+  }
+
+  private void applyRolloutStep(RolloutStep step) {
+    RootRecord row = table.findFunctionRecord(step.getFunction());
+    if (row != null && row.writtenRevision() == step.getWrittenRevision()) {
+      getRow(KeyHash.of(KeyHash.FUNCTION, step.getFunction())).row =
+          new FunctionRows(row.key(), row, revision).applyStep(step.getRollout());
+    }
+  }
+
+  private RootRecord createTombstone(ByteString key) {
+    return new RootRecord(key, revision, revision, true, ByteString.EMPTY);
+  }
+
+  /** Returns the key's row after {@code change}, or null if it stays as it is. */
+  @Nullable RootRecord computeRow(FlatChange change, PendingRow pending) {
+    RootRecord previous = pending.getLatestRow();
+    ByteString key = change.key();
+    return switch (change.kind()) {
+      case PUT -> computePut(change, pending, previous);
+      case DELETE_EVIDENCE ->
+          previous == null || previous.isDeleted() ? null : createTombstone(key);
+      case DELETE_FACT -> createTombstone(key);
+      case REDEFINE_FACT ->
+          new RootRecord(
+              key,
+              revision,
+              revision,
+              false,
+              change.decodeMessage().getRedefineFact().toByteString(),
+              revision,
+              findDeletedRevision(pending),
+              0);
+      case INVALIDATE_FACT ->
+          previous == null
+              ? new RootRecord(key, revision, 0, false, ByteString.EMPTY)
+              : new RootRecord(
+                  key,
+                  revision,
+                  previous.valueVersion(),
+                  previous.isDeleted(),
+                  previous.value(),
+                  revision,
+                  previous.deletedRevision(),
+                  0);
+      case SET_FUNCTION_VERSION -> {
+        int version = change.decodeMessage().getSetFunctionVersion().getVersion();
+        yield formatVersion < 3 && version == EvidenceTable.getFunctionVersion(previous)
+            ? null
+            : new FunctionRows(key, previous, revision).setVersion(version);
+      }
+      case CHANGE_ROLLOUT ->
+          new FunctionRows(key, previous, revision)
+              .changeRollout(change.decodeMessage().getChangeRollout());
+      case SET_HOLD_POLICY, CHANGE_NOT_SET -> null;
+    };
+  }
+
+  private RootRecord computePut(FlatChange put, PendingRow pending, @Nullable RootRecord previous) {
+    long ttlMillis = Integer.toUnsignedLong(put.ttlMillis());
+    // The entry's stamp is rounded down.
+    long deadline = ttlMillis == 0 ? 0 : table.getClockMillis() + ttlMillis + 1;
+    RootRecord published = pending.row == null ? previous : pending.getPublishedRow();
+    long version = revision;
+    long valueVersion = revision;
+    if (formatVersion > 0
+        && !pending.isConditional
+        && published != null
+        && published.hasValue(put.value())) {
+      version = published.version();
+      valueVersion = published.valueVersion();
+    } else if (previous != null && previous.hasValue(put.value())) {
+      valueVersion = previous.valueVersion();
+    }
+    return new RootRecord(
+        put.key(), version, valueVersion, false, put.value(), revision, 0, deadline);
+  }
+
+  /** Returns the fact's last published delete, which its shard may not have seen yet, or 0. */
+  private long findDeletedRevision(PendingRow pending) {
+    RootRecord published = formatVersion < 3 ? null : pending.getPublishedRow();
+    if (published == null) {
+      return 0;
+    }
+    return published.isDeleted() ? published.valueVersion() : published.deletedRevision();
+  }
+
+  void collectOverwrittenIndexes(BitSet output) {
+    rows.forEach(pending -> pending.collectOverwrittenIndexes(output));
+  }
+
+  long[] collectWrittenHashes() {
+    LongList hashes = new LongArrayList(rows.size());
+    for (PendingRow pending : rows) {
+      if (pending.isWritten) {
+        hashes.add(pending.hash);
+      }
+    }
+    return hashes.toLongArray();
+  }
+
+  /** Puts the rows into the table, and returns the keys that have a new version. */
+  long[] publishRows() {
+    LongList changedHashes = new LongArrayList(rows.size());
+    for (int start = 0; start < rows.size(); start += PREFETCH_GROUP_SIZE) {
+      List<PendingRow> groupRows =
+          rows.subList(start, Math.min(rows.size(), start + PREFETCH_GROUP_SIZE));
+      group.clear();
+      groupRows.forEach(pending -> group.add(pending.hash));
+      table.prefetchRows(group);
+      for (PendingRow pending : groupRows) {
+        if (pending.row != null) {
+          publishRow(pending.hash, addChangeTimes(pending, pending.row), changedHashes);
+        }
+      }
+    }
+    return changedHashes.toLongArray();
+  }
+
+  private void publishRow(long hash, RootRecord row, LongList changedHashes) {
+    if (row.version() != revision) {
+      table.putUnchanged(hash, row);
+      return;
+    }
+    if (KeyHash.getKind(hash) == KeyHash.FUNCTION) {
+      changedHashes.addAll(FunctionRows.collectChangedEntries(table.getDeployment(hash), row));
+    } else {
+      changedHashes.add(hash);
+    }
+    table.put(hash, row);
+  }
+
+  /** Most evidence records are written once, so their first version has no times. */
+  private RootRecord addChangeTimes(PendingRow pending, RootRecord row) {
+    RootRecord published = pending.getPublishedRow();
+    if (wallClockMillis <= 0
+        || (published == null
+            && (KeyHash.getKind(pending.hash) == KeyHash.EVIDENCE || row.version() == 0))) {
+      return row;
+    }
+    return row.withChangeTimes(
+        published != null && published.version() == row.version()
+            ? published.changeTimes()
+            : ChangeTimes.recordChange(published, wallClockMillis));
+  }
+}

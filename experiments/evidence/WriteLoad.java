@@ -1,0 +1,126 @@
+import com.google.protobuf.ByteString;
+import dev.factd.client.FactdClient;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.FactdGrpc;
+import dev.factd.protocol.Put;
+import dev.factd.protocol.WriteId;
+import dev.factd.protocol.WriteOutcome;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteRequests;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.protocol.WriteResponses;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.stub.StreamObserver;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Sends evidence writes on a plain gRPC stream, which costs less than an SDK. measure.py runs it.
+ * Each line of its input is a phase: "bulk RECORD_COUNT", "single WRITE_COUNT" or "staged
+ * ROW_COUNT". It prints the seconds of each, or the slowest lookup during staged writes.
+ */
+public class WriteLoad {
+  private static final int VALUE_BYTES = 32;
+  private static final SplittableRandom RANDOM = new SplittableRandom();
+  private static final Semaphore ANSWERS = new Semaphore(0);
+  private static final AtomicLong FAILURE_COUNT = new AtomicLong();
+  private static volatile long revision;
+  private static long clientId = RANDOM.nextLong() | 1;
+  private static long sequence;
+  private static long recordCount;
+
+  public static void main(String[] arguments) throws InterruptedException {
+    FactdClient client = FactdClient.connect(arguments[0]);
+    revision = client.put("start", ByteString.EMPTY).getRevision();
+    var channel = Grpc.newChannelBuilder(arguments[0], InsecureChannelCredentials.create());
+    StreamObserver<WriteRequests> stream =
+        FactdGrpc.newStub(channel.directExecutor().build()).streamWrites(new Receiver());
+    for (String line; (line = IO.readln()) != null; ) {
+      int count = Integer.parseInt(line.split(" ")[1]);
+      long startNanos = System.nanoTime();
+      if (line.startsWith("staged")) {
+        IO.println(measureLookupStall(client, count) + " 0");
+        continue;
+      } else if (line.startsWith("bulk")) {
+        sendWrites(stream, count / 1000, 1000, 1, 32, () -> recordCount++);
+      } else {
+        sendWrites(stream, count, 1, 250, 4000, () -> RANDOM.nextLong(recordCount));
+      }
+      IO.println((System.nanoTime() - startNanos) / 1e9 + " " + FAILURE_COUNT.getAndSet(0));
+    }
+    System.exit(0);
+  }
+
+  private static void sendWrites(
+      StreamObserver<WriteRequests> stream,
+      int writeCount,
+      int changeCount,
+      int batchSize,
+      int windowSize,
+      LongSupplier keys)
+      throws InterruptedException {
+    ANSWERS.release(windowSize);
+    for (int sentCount = 0; sentCount < writeCount; sentCount += batchSize) {
+      ANSWERS.acquire(batchSize);
+      WriteRequests.Builder message = WriteRequests.newBuilder();
+      for (int index = 0; index < batchSize; index++) {
+        WriteId.Builder id = WriteId.newBuilder().setClientId(clientId).setSequence(++sequence);
+        message.addRequests(createWrite(changeCount, keys).setId(id.setBaseRevision(revision)));
+      }
+      stream.onNext(message.build());
+    }
+    ANSWERS.acquire(windowSize);
+  }
+
+  private static WriteRequest.Builder createWrite(int changeCount, LongSupplier keys) {
+    WriteRequest.Builder request = WriteRequest.newBuilder();
+    for (int index = 0; index < changeCount; index++) {
+      byte[] value = ByteBuffer.allocate(VALUE_BYTES).putLong(RANDOM.nextLong()).array();
+      Put.Builder put = Put.newBuilder().setKey("item/" + (10_000_000 + keys.getAsLong()));
+      request.addChanges(Change.newBuilder().setPut(put.setValue(ByteString.copyFrom(value))));
+    }
+    return request;
+  }
+
+  /** Returns the seconds of the slowest lookup during one staged write. */
+  private static double measureLookupStall(FactdClient client, int rowCount) {
+    WriteRequest request = createWrite(rowCount, () -> RANDOM.nextLong(recordCount)).build();
+    CompletableFuture<?> write = CompletableFuture.runAsync(() -> client.writeStaged(request));
+    long maxNanos = 0;
+    while (!write.isDone()) {
+      long startNanos = System.nanoTime();
+      client.lookup("undefined");
+      maxNanos = Math.max(maxNanos, System.nanoTime() - startNanos);
+    }
+    write.join();
+    return maxNanos / 1e9;
+  }
+
+  private static final class Receiver implements StreamObserver<WriteResponses> {
+    @Override
+    public void onNext(WriteResponses responses) {
+      for (WriteResponse response : responses.getResponsesList()) {
+        revision = Math.max(revision, response.getRevision());
+        if (response.getOutcome() != WriteOutcome.WRITE_OUTCOME_APPLIED
+            && FAILURE_COUNT.getAndIncrement() == 0) {
+          System.err.println(response);
+        }
+      }
+      ANSWERS.release(responses.getResponsesCount());
+    }
+
+    @Override
+    public void onError(Throwable error) {
+      error.printStackTrace();
+      System.exit(1);
+    }
+
+    @Override
+    public void onCompleted() {}
+  }
+}
