@@ -54,6 +54,16 @@ final class HistoryRing {
     return addedCount < CAPACITY ? NO_SLOT : (int) (addedCount % CAPACITY);
   }
 
+  /** Returns the number of entries that were added after the one in {@code slot}. */
+  int getAge(int slot) {
+    return Math.floorMod(addedCount - 1 - slot, CAPACITY);
+  }
+
+  /** Returns the slot {@code distance} entries earlier, or {@link #NO_SLOT} after its eviction. */
+  int findEarlierSlot(int slot, int distance) {
+    return getAge(slot) + distance < getSize() ? Math.floorMod(slot - distance, CAPACITY) : NO_SLOT;
+  }
+
   /** Whether no later entry has the identity of the one in {@code slot}. */
   boolean isNewest(int slot) {
     return findSlot(getField(slot, IDENTITY_FIELD)) == slot;

@@ -3,6 +3,7 @@ package dev.factd.core.root;
 import static dev.factd.core.root.HistoryRing.NO_SLOT;
 
 import dev.factd.protocol.WriteId;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -15,6 +16,7 @@ import java.io.IOException;
  */
 final class KeyClaims {
   private static final int MAX_EVICTED_CLIENT_COUNT = 1 << 16;
+  private static final int CLIENT_BUCKET_COUNT = 4096;
   private static final int FIELD_COUNT = 4;
   private static final int CLIENT_FIELD = 1;
   private static final int SEQUENCE_FIELD = 2;
@@ -26,6 +28,8 @@ final class KeyClaims {
   private final Long2ObjectLinkedOpenHashMap<Eviction> evictionsByClient =
       new Long2ObjectLinkedOpenHashMap<>();
 
+  // By a hash of the client, an upper bound of its claims' sequences.
+  private final long[] maxSequences = new long[CLIENT_BUCKET_COUNT];
   private HistoryRing ring = new HistoryRing(FIELD_COUNT);
   // The last revision of any eviction that has left evictionsByClient.
   private long evictedThrough;
@@ -35,6 +39,15 @@ final class KeyClaims {
     Eviction eviction = evictionsByClient.get(id.getClientId());
     return id.getBaseRevision() < evictedThrough
         || (eviction != null && id.getSequence() < eviction.sequence());
+  }
+
+  /** A write that arrives in the order of its client thus needs no search of the ring. */
+  boolean mayHaveLaterClaim(WriteId id) {
+    return maxSequences[getClientBucket(id.getClientId())] > id.getSequence();
+  }
+
+  private static int getClientBucket(long clientId) {
+    return (int) HashCommon.mix(clientId) & (CLIENT_BUCKET_COUNT - 1);
   }
 
   boolean hasLaterClaim(long identity, long sequence) {
@@ -50,6 +63,8 @@ final class KeyClaims {
           ring.getField(evictedSlot, SEQUENCE_FIELD),
           ring.getField(evictedSlot, REVISION_FIELD));
     }
+    int bucket = getClientBucket(clientId);
+    maxSequences[bucket] = Math.max(maxSequences[bucket], sequence);
     int slot = ring.addEntry(identity);
     ring.setField(slot, CLIENT_FIELD, clientId);
     ring.setField(slot, SEQUENCE_FIELD, sequence);

@@ -31,7 +31,7 @@ public final class RootBackup {
     RootState state = new RootState(table);
     state.layout = layout;
     state.holdPolicies.putAll(holdPolicies);
-    state.history = WriteHistory.createStartingAt(table.getRevision());
+    state.history = new WriteHistory(table.getRevision());
     return new RootSnapshot(state, List.of());
   }
 

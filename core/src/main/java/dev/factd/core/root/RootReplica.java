@@ -433,7 +433,7 @@ public final class RootReplica implements StateMachine {
     if (state.table.getRevision() < revision) {
       state.table.releaseValues();
       // No entry applies meanwhile. A retry stays pending, and gets its result from the snapshot.
-      state.history = WriteHistory.createStartingAt(revision);
+      state.history = new WriteHistory(revision);
     }
   }
 

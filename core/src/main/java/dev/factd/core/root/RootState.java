@@ -28,7 +28,7 @@ final class RootState {
 
   final EvidenceTable table;
   final Map<String, Integer> holdPolicies = new TreeMap<>();
-  WriteHistory history = new WriteHistory();
+  WriteHistory history = new WriteHistory(0);
   ClusterLayout layout = ClusterLayout.getDefaultInstance();
 
   /**

@@ -39,7 +39,7 @@ final class WriteApplier {
     this.entry = entry;
     this.rows = rows;
     responses = new ArrayList<>(entry.getWritesCount());
-    storedResponse = WriteHistory.buildResponse(createResponse(WriteOutcome.WRITE_OUTCOME_APPLIED));
+    storedResponse = WriteResults.buildResponse(createResponse(WriteOutcome.WRITE_OUTCOME_APPLIED));
   }
 
   /** Applies the entry's next write, unless it is a retry. */
@@ -63,7 +63,7 @@ final class WriteApplier {
             index ->
                 responses.set(
                     index,
-                    history.markOverwritten(
+                    history.results.markOverwritten(
                         entry.getWrites(index).getRequest().getId(),
                         responses.get(index),
                         entry.getFollowsReservedIndex())));
@@ -75,7 +75,7 @@ final class WriteApplier {
   }
 
   private WriteResponse createRefusal(WriteOutcome outcome, int failedIndex) {
-    return WriteHistory.buildResponse(createResponse(outcome).setFailedIndex(failedIndex));
+    return WriteResults.buildResponse(createResponse(outcome).setFailedIndex(failedIndex));
   }
 
   private WriteResponse applyWrite(WriteRequest request, List<FlatChange> ownChanges) {
@@ -108,7 +108,7 @@ final class WriteApplier {
               ? storedResponse
               : storedResponse.toBuilder().setVersion(version).build();
     }
-    history.addResult(id, response);
+    history.results.addResult(id, response, entry.getFormatVersion());
     return response;
   }
 

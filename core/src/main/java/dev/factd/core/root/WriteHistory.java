@@ -1,11 +1,8 @@
 package dev.factd.core.root;
 
-import static dev.factd.core.root.HistoryRing.NO_SLOT;
-
 import dev.factd.core.table.KeyHash;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.WriteId;
-import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -20,20 +17,11 @@ import org.jspecify.annotations.Nullable;
  * its client. It is replicated state. Runs on the node loop.
  */
 final class WriteHistory {
-  // The root log's first entry is never a write, so no record has this version.
-  private static final long UNMATCHABLE_VERSION = 1;
-  private static final int FIELD_COUNT = 3;
-  private static final int REVISION_FIELD = 1;
-  private static final int RESULT_FIELD = 2;
-  // A result holds the outcome, this flag, 32 bits of the failed index, and the reserved flag.
-  private static final int OVERWRITTEN_FLAG = 1 << 7;
-  private static final int FAILED_INDEX_SHIFT = 8;
-  private static final long RESERVED_FLAG = 1L << 40;
-  // With this flag, the write was stored, and the bits from FAILED_INDEX_SHIFT on hold its version.
-  private static final int KEPT_VERSION_FLAG = 1 << 6;
-
-  // In a snapshot, this bit of the count says that KeyClaims follow the ring.
+  // In a snapshot, these bits of the count say that KeyClaims follow the results, and that the
+  // results are of format 4.
   private static final int CLAIMS_FLAG = Integer.MIN_VALUE;
+  private static final int BLOCKS_FLAG = 1 << 30;
+  private static final int COUNT_MASK = BLOCKS_FLAG - 1;
 
   // Salts of the claims that refuse an abandoned write's change of a key, or its condition on one.
   private static final long CHANGE_FENCE = 0x9E3779B97F4A7C15L;
@@ -42,18 +30,17 @@ final class WriteHistory {
   private static final long MURMUR_FIRST_FACTOR = 0x87C37B91114253D5L;
   private static final long MURMUR_SECOND_FACTOR = 0x4CF5AD432745937FL;
 
-  private KeyClaims claims = new KeyClaims();
+  final WriteResults results;
+  private final KeyClaims claims;
 
-  // A ring of triples: identity, revision, and a result. Entries before format 3 also store claims
-  // here, with a client's sequence number in place of the result.
-  private HistoryRing ring = new HistoryRing(FIELD_COUNT);
-  private long evictedThrough;
+  /** Creates an empty history, for which every write from before {@code revision} has expired. */
+  WriteHistory(long revision) {
+    this(new WriteResults(revision), new KeyClaims());
+  }
 
-  /** Returns an empty history, for which every write from before {@code revision} has expired. */
-  static WriteHistory createStartingAt(long revision) {
-    WriteHistory history = new WriteHistory();
-    history.evictedThrough = revision;
-    return history;
+  private WriteHistory(WriteResults results, KeyClaims claims) {
+    this.results = results;
+    this.claims = claims;
   }
 
   /** Identifies a write in this history and in the queues before it. */
@@ -62,81 +49,26 @@ final class WriteHistory {
   }
 
   @Nullable WriteResponse findResult(WriteId id) {
-    int slot = ring.findSlot(identify(id));
-    if (slot == NO_SLOT) {
-      return null;
-    }
-    long result = ring.getField(slot, RESULT_FIELD);
-    if ((result & KEPT_VERSION_FLAG) != 0) {
-      return WriteResponse.newBuilder()
-          .setRevision(ring.getField(slot, REVISION_FIELD))
-          .setOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED)
-          .setVersion(result >>> FAILED_INDEX_SHIFT)
-          .build();
-    }
-    return buildResponse(
-        WriteResponse.newBuilder()
-            .setRevision(ring.getField(slot, REVISION_FIELD))
-            .setOutcomeValue((int) result & (OVERWRITTEN_FLAG - 1))
-            .setIsOverwritten((result & OVERWRITTEN_FLAG) != 0)
-            .setIsRevisionReserved((result & RESERVED_FLAG) != 0)
-            .setFailedIndex((int) (result >>> FAILED_INDEX_SHIFT)));
-  }
-
-  /**
-   * Derives {@code version} and {@code revision} from the entry's revision in {@code response}, so
-   * that only the writer of the stored value can replace it unread. A version that is already set
-   * is that of records which kept theirs.
-   */
-  static WriteResponse buildResponse(WriteResponse.Builder response) {
-    if (response.getIsRevisionReserved()) {
-      response.setRevision(response.getRevision() - 1);
-    }
-    boolean isStored =
-        response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED && !response.getIsOverwritten();
-    long version = response.getVersion() != 0 ? response.getVersion() : response.getRevision();
-    return response.setVersion(isStored ? version : UNMATCHABLE_VERSION).build();
+    return results.findResult(id);
   }
 
   /** Whether an earlier attempt of this write may have left the history. */
   boolean isExpired(WriteId id) {
-    return id.getBaseRevision() < evictedThrough || claims.isExpired(id);
+    return id.getBaseRevision() < results.getEvictedThrough() || claims.isExpired(id);
   }
 
-  void addResult(WriteId id, WriteResponse response) {
-    boolean hasKeptVersion =
-        response.getOutcome() == WriteOutcome.WRITE_OUTCOME_APPLIED
-            && response.getVersion() != response.getRevision();
-    add(
-        identify(id),
-        response.getRevision(),
-        hasKeptVersion
-            ? response.getVersion() << FAILED_INDEX_SHIFT | KEPT_VERSION_FLAG
-            : (long) response.getFailedIndex() << FAILED_INDEX_SHIFT | response.getOutcomeValue());
-  }
-
-  /** Marks the result of {@code id}, unless it has been evicted, and returns the new response. */
-  WriteResponse markOverwritten(WriteId id, WriteResponse response, boolean isRevisionReserved) {
-    int slot = ring.findSlot(identify(id));
-    if (slot != NO_SLOT) {
-      ring.setField(
-          slot,
-          RESULT_FIELD,
-          response.getOutcomeValue() | OVERWRITTEN_FLAG | (isRevisionReserved ? RESERVED_FLAG : 0));
-    }
-    return buildResponse(
-        response.toBuilder().setIsOverwritten(true).setIsRevisionReserved(isRevisionReserved));
-  }
-
+  /** If not, no write has overtaken or fenced this one. That holds for most writes. */
   boolean mayHaveLaterClaim(WriteId id) {
-    return true;
+    return claims.mayHaveLaterClaim(id) || results.mayHaveOldClaims();
   }
 
   /** Whether a later write of the same client has changed the key. */
   boolean isOvertaken(WriteId id, long keyHash) {
+    if (!mayHaveLaterClaim(id)) {
+      return false;
+    }
     long identity = combine(~id.getClientId(), keyHash);
-    int slot = ring.findSlot(identity);
-    return (slot != NO_SLOT && ring.getField(slot, RESULT_FIELD) > id.getSequence())
+    return results.hasLaterOldClaim(identity, id.getSequence())
         || claims.hasLaterClaim(identity, id.getSequence());
   }
 
@@ -148,7 +80,7 @@ final class WriteHistory {
     if (id.getOverlapsEarlierWrite()) {
       long identity = combine(~id.getClientId(), keyHash);
       if (isBeforeFormatThree) {
-        add(identity, revision, id.getSequence());
+        results.addOldClaim(identity, id.getSequence(), revision);
       } else {
         claims.addClaim(identity, id.getClientId(), id.getSequence(), revision);
       }
@@ -158,7 +90,7 @@ final class WriteHistory {
 
   /** Whether {@link #fenceAbandonedWrites} of a later write covers {@code request}. */
   boolean isFenced(WriteRequest request, List<FlatChange> changes) {
-    if (claims.isEmpty()) {
+    if (!claims.mayHaveLaterClaim(request.getId())) {
       return false;
     }
     for (long identity : listFences(request, changes, CHANGE_FENCE, CONDITION_FENCE)) {
@@ -202,16 +134,6 @@ final class WriteHistory {
     return identities;
   }
 
-  private void add(long identity, long revision, long detail) {
-    int evictedSlot = ring.getNextEvictedSlot();
-    if (evictedSlot != NO_SLOT) {
-      evictedThrough = ring.getField(evictedSlot, REVISION_FIELD);
-    }
-    int slot = ring.addEntry(identity);
-    ring.setField(slot, REVISION_FIELD, revision);
-    ring.setField(slot, RESULT_FIELD, detail);
-  }
-
   /** Equals the first half of MurmurHash3's 128 bits for these 16 bytes, and allocates nothing. */
   static long combine(long first, long second) {
     long low = Long.rotateLeft(first * MURMUR_FIRST_FACTOR, 31) * MURMUR_SECOND_FACTOR;
@@ -224,49 +146,42 @@ final class WriteHistory {
   }
 
   long estimateHeapBytes() {
-    return ring.estimateHeapBytes() + claims.estimateHeapBytes();
+    return results.estimateHeapBytes() + claims.estimateHeapBytes();
   }
 
   /** Returns a copy that supports only {@link #writeTo}. */
   WriteHistory copyForSnapshot() {
-    WriteHistory copy = new WriteHistory();
-    copy.claims = claims.copyForSnapshot();
-    copy.ring = ring.copyForSnapshot();
-    copy.evictedThrough = evictedThrough;
-    return copy;
+    return new WriteHistory(results.copyForSnapshot(), claims.copyForSnapshot());
   }
 
   void writeTo(DataOutputStream output) throws IOException {
-    int count = ring.getSize();
-    output.writeLong(evictedThrough);
-    output.writeInt(claims.isEmpty() ? count : count | CLAIMS_FLAG);
-    ring.writeTo(output);
+    output.writeLong(results.getEvictedThrough());
+    output.writeInt(results.getSize() | BLOCKS_FLAG | (claims.isEmpty() ? 0 : CLAIMS_FLAG));
+    results.writeEntries(output);
     if (!claims.isEmpty()) {
       claims.writeTo(output);
     }
   }
 
   static WriteHistory readFrom(DataInputStream input) throws IOException {
-    WriteHistory history = new WriteHistory();
-    history.evictedThrough = input.readLong();
+    WriteResults results = new WriteResults(input.readLong());
     int header = input.readInt();
-    for (int count = header & ~CLAIMS_FLAG; count > 0; count--) {
-      history.add(input.readLong(), input.readLong(), input.readLong());
+    for (int count = header & COUNT_MASK; count > 0; count--) {
+      results.readEntry(input, (header & BLOCKS_FLAG) != 0);
     }
-    if ((header & CLAIMS_FLAG) != 0) {
-      history.claims = KeyClaims.readFrom(input);
-    }
-    return history;
+    return new WriteHistory(
+        results, (header & CLAIMS_FLAG) != 0 ? KeyClaims.readFrom(input) : new KeyClaims());
   }
 
   /** Consumes the same bytes as {@link #readFrom}, and returns an empty history. */
   static WriteHistory skipEncoding(DataInputStream input) throws IOException {
     input.skipNBytes(Long.BYTES);
     int header = input.readInt();
-    input.skipNBytes((long) FIELD_COUNT * Long.BYTES * (header & ~CLAIMS_FLAG));
+    input.skipNBytes(
+        (long) WriteResults.getEntryBytes((header & BLOCKS_FLAG) != 0) * (header & COUNT_MASK));
     if ((header & CLAIMS_FLAG) != 0) {
       KeyClaims.skipEncoding(input);
     }
-    return new WriteHistory();
+    return new WriteHistory(0);
   }
 }

@@ -7,6 +7,7 @@ import com.sun.management.ThreadMXBean;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteResponse;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -15,12 +16,13 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WriteHistoryTest {
   private static final long LAST_KEY_HASH = HistoryRing.CAPACITY;
 
-  private final WriteHistory history = new WriteHistory();
+  private final WriteHistory history = new WriteHistory(0);
 
   /** Snapshots store these identities. */
   @Test
@@ -39,12 +41,8 @@ class WriteHistoryTest {
   @Test
   void claimedKeysExpireOnlyTheEarlierWritesOfTheirClient() throws IOException {
     fillHistory(false);
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    history.copyForSnapshot().writeTo(new DataOutputStream(bytes));
-    WriteHistory loaded =
-        WriteHistory.readFrom(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
 
-    for (WriteHistory replica : List.of(history, loaded)) {
+    for (WriteHistory replica : List.of(history, copyThroughSnapshot())) {
       assertThat(replica.findResult(createId(1, 1))).isNotNull();
       assertThat(replica.isExpired(createId(1, 2))).isFalse();
       assertThat(replica.isExpired(createId(2, 4))).isTrue();
@@ -79,15 +77,83 @@ class WriteHistoryTest {
     assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes).isLessThan(50 << 20);
   }
 
+  /** The default timeout of a client is 20 s. */
+  @Test
+  void resultsCoverTwentySecondsOfTheTargetRate() {
+    int writeCount = 20 * 250_000;
+    for (long sequence = 1; sequence <= writeCount; sequence++) {
+      WriteResponse response = createResponse(7 + sequence / 250, 0);
+      history.results.addResult(createId(1, sequence), response, 4);
+      if (sequence % 10 == 0) {
+        history.results.markOverwritten(createId(1, sequence), response, true);
+      }
+    }
+
+    assertThat(history.isExpired(createId(1, 1))).isFalse();
+    assertThat(history.findResult(createId(1, 1))).isEqualTo(createResponse(7, 0));
+  }
+
+  /** Writes arrive in any order, and the ring wraps. */
+  @Test
+  void writeHasItsResultOrHasExpired() throws IOException {
+    Random random = new Random(1);
+    WriteResponse[] expected = new WriteResponse[3 * HistoryRing.CAPACITY];
+    int[] sequences = IntStream.range(0, expected.length).toArray();
+    for (int index = 0; index < sequences.length; index++) {
+      int maxDistance = random.nextInt(100) == 0 ? sequences.length : 40;
+      IntArrays.swap(
+          sequences, index, Math.min(sequences.length - 1, index + random.nextInt(maxDistance)));
+      WriteId id = createId(1, sequences[index]);
+      assertThat(history.findResult(id)).isNull();
+      WriteResponse response = createResponse(7 + index / 20, random.nextInt(3));
+      history.results.addResult(id, response, 4);
+      boolean isOverwritten = response.getFailedIndex() == 0 && random.nextBoolean();
+      expected[sequences[index]] =
+          isOverwritten ? history.results.markOverwritten(id, response, false) : response;
+    }
+    WriteHistory loaded = copyThroughSnapshot();
+
+    assertThat(loaded.results.getEvictedThrough()).isPositive();
+    for (int sequence = 0; sequence < expected.length; sequence++) {
+      WriteId id =
+          createId(1, sequence).toBuilder()
+              .setBaseRevision(expected[sequence].getRevision() - 1)
+              .build();
+      WriteResponse result = loaded.findResult(id);
+      assertThat(result).isEqualTo(history.findResult(id));
+      assertThat(result == null ? loaded.isExpired(id) : result.equals(expected[sequence]))
+          .isTrue();
+    }
+  }
+
+  private static WriteResponse createResponse(long revision, int failedIndex) {
+    return WriteResults.buildResponse(
+        WriteResponse.newBuilder()
+            .setRevision(revision)
+            .setFailedIndex(failedIndex)
+            .setOutcome(
+                failedIndex == 0
+                    ? WriteOutcome.WRITE_OUTCOME_APPLIED
+                    : WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED));
+  }
+
+  private WriteHistory copyThroughSnapshot() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    history.copyForSnapshot().writeTo(new DataOutputStream(bytes));
+    return WriteHistory.readFrom(
+        new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+  }
+
   /** Client 1 writes once, and then client 2 claims one key more than the capacity. */
   private void fillHistory(boolean isBeforeFormatThree) {
-    history.addResult(
+    history.results.addResult(
         createId(1, 1),
         WriteResponse.newBuilder()
             .setOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED)
             .setRevision(7)
             .setVersion(7)
-            .build());
+            .build(),
+        isBeforeFormatThree ? 2 : 4);
     WriteId id = createId(2, 5);
     for (long hash = 0; hash <= LAST_KEY_HASH; hash++) {
       history.claimKey(id, hash, 8, isBeforeFormatThree);

@@ -116,7 +116,11 @@ class QueueLimitsTest {
       List<CompletableFuture<WriteResponse>> writes = new ArrayList<>();
       for (; sentCount < writeCount && writes.size() < 1 << 16; sentCount++) {
         WriteRequest.Builder write = context.createWrite(Writer.createPut("other", 1)).toBuilder();
-        write.getIdBuilder().setBaseRevision(revision);
+        // Only consecutive sequences share an entry of the history.
+        write
+            .getIdBuilder()
+            .setBaseRevision(revision)
+            .setSequence(16 * write.getId().getSequence());
         writes.add(api.write(write.build()));
       }
       for (CompletableFuture<WriteResponse> write : writes) {
