@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
- * Sends evidence writes on a plain gRPC stream, which costs less than an SDK. measure.py runs it.
+ * Sends evidence writes on a plain gRPC stream, which costs less than an SDK. measure_writes.py runs it.
  * Each line of its input is a phase: "bulk RECORD_COUNT", "single WRITE_COUNT" or "staged
  * ROW_COUNT". It prints the seconds of each, or the slowest lookup during staged writes.
  */

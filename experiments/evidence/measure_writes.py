@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures evidence writes on a local cluster without facts. See journal/evidence-path.md.
 
-Usage: measure.py FACTD NODE_COUNT SHARD_COUNT PHASE...
+Usage: measure_writes.py FACTD NODE_COUNT SHARD_COUNT PHASE...
 
 A phase is bulk=RECORDS, single=WRITES, staged=ROWS, memory or restart. For each node, it prints the
 CPU microseconds of each group of threads for one record. FACTD_BASE_PORT selects the ports.
@@ -56,8 +56,7 @@ def read_resident_bytes(process_id: int) -> int:
 def start_node(index: int, directory: str) -> subprocess.Popen[bytes]:
     factd, node_count, shard_count = sys.argv[1:4]
     members = ",".join(
-        f"{node}=127.0.0.1:{BASE_PORT + node}:{BASE_PORT + 100 + node}"
-        for node in range(int(node_count))
+        f"{node}=127.0.0.1:{BASE_PORT + node}:{BASE_PORT + 100 + node}" for node in range(int(node_count))
     )
     with open(f"{directory}/{index}.log", "a") as log:
         return subprocess.Popen(
@@ -93,11 +92,12 @@ def main() -> None:
             for index in range(len(nodes)):
                 wait_until_ready(index)
             print("process ids:", *(node.pid for node in nodes), flush=True)
+            java = f"{os.environ['JAVA_HOME']}/bin/java"
+            options = f"@{ROOT}/launcher/src/main/resources/dev/factd/launcher/common.options"
+            class_path = os.environ.get("LOAD_CLASSPATH", f"{ROOT}/cli/target/lib/*")
+            source = f"{ROOT}/experiments/evidence/WriteLoad.java"
             load = subprocess.Popen(
-                [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx1g", "-XX:+UseParallelGC"]
-                + ["--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"]
-                + ["-cp", os.environ.get("LOAD_CLASSPATH", f"{ROOT}/cli/target/lib/*")]
-                + [f"{ROOT}/experiments/evidence/WriteLoad.java", f"127.0.0.1:{BASE_PORT}"],
+                [java, options, "-Xmx1g", "-XX:+UseParallelGC", "-cp", class_path, source, f"127.0.0.1:{BASE_PORT}"],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 text=True,
@@ -105,7 +105,6 @@ def main() -> None:
             for phase in sys.argv[4:]:
                 if phase == "memory":
                     print(f"resident: {read_resident_bytes(nodes[-1].pid) >> 20} MiB")
-                    print(*re.findall(r"(?m)^factd_\w*(?:table|memory)\w*bytes.*", fetch_text(0, "/metrics")), sep="\n")
                 elif phase == "restart":
                     nodes[-1].kill()
                     nodes[-1].wait()
