@@ -6,22 +6,25 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One Kafka broker with its controller, as a process on loopback. */
 final class KafkaBroker implements AutoCloseable {
-  private final PortReservation ports = PortReservation.reserveAny(2);
+  private final PortReservation ports = PortReservation.reserveAny(3);
   private final JavaProcess.Builder builder;
   private JavaProcess process;
 
-  KafkaBroker(Path directory) throws IOException {
+  /** With {@code tls}, it also listens on {@link #getTlsAddress}. */
+  KafkaBroker(Path directory, @Nullable TlsFiles tls) throws IOException {
     Path file = directory.resolve("kafka.properties");
     Files.writeString(
         file,
         """
       process.roles=broker,controller
       node.id=1
-      listeners=PLAINTEXT://127.0.0.1:%1$s,CONTROLLER://127.0.0.1:%2$s
+      listeners=PLAINTEXT://127.0.0.1:%1$s,CONTROLLER://127.0.0.1:%2$s%4$s
       controller.listener.names=CONTROLLER
+      listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SSL:SSL
       controller.quorum.voters=1@127.0.0.1:%2$s
       log.dirs=%3$s
       auto.create.topics.enable=false
@@ -34,7 +37,14 @@ final class KafkaBroker implements AutoCloseable {
       group.min.session.timeout.ms=1000
       log.cleaner.enable=false
       """
-            .formatted(ports.getBasePort(), ports.getBasePort() + 1, directory.resolve("kafka")));
+            .formatted(
+                ports.getBasePort(),
+                ports.getBasePort() + 1,
+                directory.resolve("kafka"),
+                tls == null
+                    ? ""
+                    : ",SSL://%s\nssl.keystore.type=PEM\nssl.keystore.location=%s"
+                        .formatted(getTlsAddress(), tls.serverFile())));
     builder =
         JavaProcess.builder(KafkaBroker.class.getName(), directory.resolve("kafka.log"))
             .addJvmOptions(List.of("-Xmx1g", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"))
@@ -52,6 +62,10 @@ final class KafkaBroker implements AutoCloseable {
 
   String getAddress() {
     return "127.0.0.1:" + ports.getBasePort();
+  }
+
+  String getTlsAddress() {
+    return "127.0.0.1:" + (ports.getBasePort() + 2);
   }
 
   JavaProcess getProcess() {

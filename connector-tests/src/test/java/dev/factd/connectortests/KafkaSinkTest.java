@@ -10,13 +10,16 @@ import dev.factd.cli.common.ExitStatus;
 import dev.factd.client.FactdClient;
 import dev.factd.client.LookupOptions;
 import dev.factd.launcher.JavaProcess;
-import dev.factd.launcher.LocalCluster;
-import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.ScanFactsRequest;
+import dev.factd.protocol.ScanFactsResponse;
+import dev.factd.protocol.ScannedFact;
+import dev.factd.protocol.ShardMap;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.worker.Worker;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,11 +36,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each test has a topic, and a prefix with the same name whose facts copy one evidence record. */
+/**
+ * Each test has a topic, and a prefix with the same name whose facts copy one evidence record. The
+ * sink has a limited token, and uses TLS for both servers.
+ */
 class KafkaSinkTest {
+  private static final String TOKEN = "subscriber-sink";
+
   @TempDir static Path directory;
   private static KafkaBroker broker;
-  private static LocalCluster cluster;
+  private static SecuredNode node;
   private static FactdClient client;
   private static Worker worker;
 
@@ -44,29 +53,41 @@ class KafkaSinkTest {
 
   @BeforeAll
   static void startServers() throws Exception {
-    broker = new KafkaBroker(directory);
-    cluster =
-        LocalCluster.builder(directory)
-            .setNodeCount(1)
-            .addServerArguments("--shards=2")
-            .addJvmOptions("-Xmx1g")
-            .startAndWait(TIMEOUT);
-    client = FactdClient.connect(getEndpoint()).withTimeout(TIMEOUT);
+    node =
+        new SecuredNode(
+            directory,
+            "-Xmx1g",
+            TOKEN,
+            Stream.of(KafkaSinkTest.class.getDeclaredMethods())
+                .filter(method -> method.isAnnotationPresent(Test.class))
+                .map(Method::getName)
+                .flatMap(
+                    name -> Stream.of("--prefix=" + name + "/", "--subscription=kafka/" + name)));
+    broker = new KafkaBroker(directory, node.getTlsFiles());
+    client = FactdClient.connect(node.createClientOptions("admin")).withTimeout(TIMEOUT);
     worker =
-        Worker.builder(getEndpoint())
+        Worker.builder(node.createClientOptions("worker"))
             .slots(16)
             .register(
                 "copy",
                 context ->
                     context.readEvidence(context.getParameters().toStringUtf8()).orElseThrow())
             .start();
-    Files.writeString(directory.resolve("client.properties"), "session.timeout.ms=3000\n");
+    Files.writeString(
+        directory.resolve("client.properties"),
+        """
+        session.timeout.ms=3000
+        security.protocol=SSL
+        ssl.truststore.type=PEM
+        ssl.truststore.location=%s
+        """
+            .formatted(node.getTlsFiles().caFile()));
   }
 
   @AfterAll
   static void stopServers() throws Exception {
     try (var _ = broker;
-        var _ = cluster;
+        var _ = node;
         var _ = client;
         var _ = worker) {}
   }
@@ -125,12 +146,19 @@ class KafkaSinkTest {
       client.put(topic, copyFromUtf8(value));
       waitForValid(keys);
     }
+    assertThat(scanCommits())
+        .hasSize(20)
+        .allMatch(fact -> fact.getHasPendingNotice() && !fact.hasCommit());
 
+    Map<String, String> valueSequences = new HashMap<>();
     try (var _ = new Connector(createArguments());
         TopicReader reader = new TopicReader(broker, topic)) {
+      reader.setListener(
+          record -> valueSequences.merge(record.key(), record.value(), String::concat));
       client.put(topic, copyFromUtf8("4"));
       reader.waitForValues(createValues(keys, "4"));
     }
+    assertThat(valueSequences).isEqualTo(createValues(keys, "1234"));
   }
 
   @Test
@@ -189,16 +217,15 @@ class KafkaSinkTest {
     List<String> keys = defineFacts(10);
     client.put(topic, copyFromUtf8("1"));
     waitForValid(keys);
-    LocalNode node = cluster.getNode(0);
-    node.saveDataDirectory();
+    node.getNode().saveDataDirectory();
 
     try (TopicReader reader = new TopicReader(broker, topic)) {
       reader.allowRepetition();
       try (var _ = new Connector(createArguments())) {
         List<String> lostKeys = defineFacts(15);
         reader.waitForValues(createValues(lostKeys, "1"));
-        node.restoreDataDirectory();
-        node.restart("--trust-disk");
+        node.getNode().restoreDataDirectory();
+        node.getNode().restart("--trust-disk");
 
         reader.waitForValues(createValues(keys, "1"));
         assertThat(getHeader(reader.getLastRecord(lostKeys.getLast()), "factd.change"))
@@ -216,6 +243,13 @@ class KafkaSinkTest {
   }
 
   @Test
+  void subscriptionOutsideTheTokenStopsTheSink() throws Exception {
+    Connector sink = new Connector(createArguments("--subscription=other"));
+
+    assertThat(sink.waitForExit(ExitStatus.ACCESS_DENIED)).contains("other");
+  }
+
+  @Test
   void refusesPropertiesThatWouldRemoveTheFence() throws Exception {
     Path file = Files.writeString(directory.resolve("bad.properties"), "\uFEFFtransactional.id=a");
     Connector sink =
@@ -224,7 +258,7 @@ class KafkaSinkTest {
                 "sink",
                 "kafka",
                 "--topic=" + topic,
-                "--endpoints=" + getEndpoint(),
+                "--endpoints=" + node.getNode().getEndpoint(),
                 "--bootstrap-servers=" + broker.getAddress(),
                 "--kafka-config=" + file));
 
@@ -251,11 +285,28 @@ class KafkaSinkTest {
                 "--topic=" + topic,
                 "--prefix=" + topic + "/",
                 "--partitions=3",
-                "--endpoints=" + getEndpoint(),
-                "--bootstrap-servers=" + broker.getAddress(),
+                "--bootstrap-servers=" + broker.getTlsAddress(),
                 "--kafka-config=" + directory.resolve("client.properties")));
     arguments.addAll(List.of(extraArguments));
-    return arguments;
+    return node.addConnectionOptions(TOKEN, arguments);
+  }
+
+  /** Scans the topic's prefix as the sink does. */
+  private List<ScannedFact> scanCommits() {
+    List<ScannedFact> facts = new ArrayList<>();
+    for (int shard = 0; shard < ShardMap.of(client.getTopology()).foundingCount(); shard++) {
+      ScanFactsRequest.Builder request =
+          ScanFactsRequest.newBuilder()
+              .setShard(shard)
+              .setPrefix(topic + "/")
+              .setSubscription("kafka/" + topic);
+      do {
+        ScanFactsResponse page = client.async().scanFacts(request.build()).join();
+        facts.addAll(page.getFactsList());
+        request.setCursor(page.getNextCursor());
+      } while (request.getCursor() != 0);
+    }
+    return facts;
   }
 
   private List<String> defineFacts(int count) {
@@ -285,9 +336,5 @@ class KafkaSinkTest {
     Map<String, String> values = new HashMap<>();
     keys.forEach(key -> values.put(key, value));
     return values;
-  }
-
-  private static String getEndpoint() {
-    return cluster.getNode(0).getEndpoint();
   }
 }

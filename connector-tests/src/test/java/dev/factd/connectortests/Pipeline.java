@@ -41,9 +41,9 @@ final class Pipeline implements AutoCloseable {
     this.directory = directory;
     this.jvmOptions = jvmOptions;
     try {
-      postgres = new PostgresServer();
+      postgres = new PostgresServer(null);
       closer.register(postgres::close);
-      broker = new KafkaBroker(directory);
+      broker = new KafkaBroker(directory, null);
       closer.register(broker::close);
       cluster =
           LocalCluster.builder(directory)

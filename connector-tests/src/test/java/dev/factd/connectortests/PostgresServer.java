@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A PostgreSQL server from POSTGRES_BIN on loopback. Without that variable, the test is skipped.
@@ -33,20 +34,18 @@ final class PostgresServer implements AutoCloseable {
   private final Path binDirectory;
   private final Path directory;
   private final PortReservation ports;
+  private final String sourceUrl;
   private final String password = UUID.randomUUID().toString();
 
-  PostgresServer() throws IOException, InterruptedException {
+  /** With {@code tls}, a source verifies the server's certificate. */
+  PostgresServer(@Nullable TlsFiles tls) throws IOException, InterruptedException {
     assumeTrue(System.getenv("POSTGRES_BIN") != null, "POSTGRES_BIN is not set");
     binDirectory = Path.of(System.getenv("POSTGRES_BIN"));
     ports = PortReservation.reserveAny(1);
     directory = Files.createTempDirectory("factd-source-");
-    for (Path path : List.of(Files.writeString(getPasswordFile(), password + "\n"), directory)) {
-      if (IS_ROOT) {
-        Files.setOwner(
-            path,
-            path.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(ACCOUNT));
-      }
-    }
+    sourceUrl = getUrl() + (tls == null ? "" : "?sslmode=verify-full&sslrootcert=" + tls.caFile());
+    setOwner(directory);
+    setOwner(Files.writeString(getPasswordFile(), password + "\n"));
     runProgram(
         "initdb",
         "-D",
@@ -69,9 +68,14 @@ final class PostgresServer implements AutoCloseable {
         wal_level = logical
         max_replication_slots = 50
         max_wal_size = 4GB
+        ssl = %s
+        ssl_key_file = 'server.crt'
         """
-            .formatted(ports.getBasePort()),
+            .formatted(ports.getBasePort(), tls != null),
         StandardOpenOption.APPEND);
+    if (tls != null) {
+      setOwner(Files.copy(tls.serverFile(), directory.resolve("data/server.crt")));
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     runProgram("pg_ctl", "-D", "data", "-l", "log", "-t", "120", "start");
   }
@@ -83,11 +87,11 @@ final class PostgresServer implements AutoCloseable {
         """
         {"name": "%s", "url": "%s", "user": "%s", "password_file": "%s", %s}
         """
-            .formatted(name, getUrl(), ROLE, getPasswordFile(), fields));
+            .formatted(name, sourceUrl, ROLE, getPasswordFile(), fields));
   }
 
   Connection connect() throws SQLException {
-    return DriverManager.getConnection(getUrl(), ROLE, password);
+    return DriverManager.getConnection(getUrl() + "?sslmode=disable", ROLE, password);
   }
 
   /** Several statements form one transaction. */
@@ -143,6 +147,14 @@ final class PostgresServer implements AutoCloseable {
       }
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException("Cannot remove the server in " + directory, e);
+    }
+  }
+
+  private static void setOwner(Path path) throws IOException {
+    if (IS_ROOT) {
+      Files.setOwner(
+          path,
+          path.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(ACCOUNT));
     }
   }
 

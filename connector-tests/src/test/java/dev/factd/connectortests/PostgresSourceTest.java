@@ -11,7 +11,6 @@ import dev.factd.cli.common.ExitStatus;
 import dev.factd.client.FactdClient;
 import dev.factd.client.LookupOptions;
 import dev.factd.launcher.JavaProcess;
-import dev.factd.launcher.LocalCluster;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.EvidenceRecord;
@@ -34,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,8 +42,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each test has a source, a table and a key prefix with one name, for which "@" stands. */
+/**
+ * Each test has a source, a table and a key prefix with one name, for which "@" stands. The source
+ * has a limited token, and uses TLS for both servers.
+ */
 class PostgresSourceTest {
+  private static final String TOKEN = "writer-source";
   private static final String AMOUNT_TABLE =
       "{\"table\": \"@\", \"key\": \"@/{id}\", \"value\": \"amount\"}";
   private static final String AMOUNT_QUERY = "SELECT id, amount FROM @ WHERE amount IS NOT NULL";
@@ -51,7 +55,7 @@ class PostgresSourceTest {
 
   @TempDir static Path directory;
   private static PostgresServer postgres;
-  private static LocalCluster cluster;
+  private static SecuredNode node;
   private static FactdClient client;
   private static Worker worker;
   private static int testCount;
@@ -60,16 +64,13 @@ class PostgresSourceTest {
 
   @BeforeAll
   static void startServers() throws Exception {
-    postgres = new PostgresServer();
-    cluster =
-        LocalCluster.builder(directory)
-            .setNodeCount(1)
-            .addServerArguments("--shards=2")
-            .addJvmOptions("-Xmx2g")
-            .startAndWait(TIMEOUT);
-    client = FactdClient.connect(cluster.getNode(0).getEndpoint()).withTimeout(TIMEOUT);
+    node =
+        new SecuredNode(
+            directory, "-Xmx2g", TOKEN, Stream.of("--prefix=t", "--prefix=factd/source/t"));
+    postgres = new PostgresServer(node.getTlsFiles());
+    client = FactdClient.connect(node.createClientOptions("admin")).withTimeout(TIMEOUT);
     worker =
-        Worker.builder(cluster.getNode(0).getEndpoint())
+        Worker.builder(node.createClientOptions("worker"))
             .slots(8)
             .register("join", PostgresSourceTest::joinInputs)
             .register(
@@ -88,7 +89,7 @@ class PostgresSourceTest {
   static void stopServers() throws Exception {
     END_OF_TESTS.countDown();
     try (var _ = postgres;
-        var _ = cluster;
+        var _ = node;
         var _ = client;
         var _ = worker) {}
   }
@@ -460,6 +461,16 @@ class PostgresSourceTest {
   }
 
   @Test
+  void prefixOutsideTheTokenStopsTheSource() throws Exception {
+    createAmounts(1);
+
+    assertThat(
+            launchSource(AMOUNT_TABLE.replace("@/", "other/"))
+                .waitForExit(ExitStatus.ACCESS_DENIED))
+        .contains("other/");
+  }
+
+  @Test
   void droppedColumnStopsTheSourceAndEndsItsHeartbeat() throws Exception {
     createAmounts(1);
     Connector source = startSource(AMOUNT_TABLE);
@@ -609,16 +620,10 @@ class PostgresSourceTest {
             directory.resolve(name + ".json"),
             name,
             fields + "\"tables\": [" + tables.replace("@", name) + "]");
-    return List.of(
-        "source",
-        "postgres",
-        "--config=" + file,
-        "--endpoints=" + cluster.getNode(0).getEndpoint());
+    return node.addConnectionOptions(TOKEN, List.of("source", "postgres", "--config=" + file));
   }
 
   private static Connector runCommand(String... arguments) {
-    List<String> all = new ArrayList<>(List.of(arguments));
-    all.add("--endpoints=" + cluster.getNode(0).getEndpoint());
-    return new Connector(all);
+    return new Connector(node.addConnectionOptions(TOKEN, List.of(arguments)));
   }
 }
