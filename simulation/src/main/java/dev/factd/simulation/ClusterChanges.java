@@ -12,10 +12,8 @@ import dev.factd.simulation.client.ClientTransport;
 import dev.factd.simulation.client.Workload;
 import dev.factd.simulation.cluster.SimulatedCluster;
 import dev.factd.simulation.model.RandomGraph;
-import dev.factd.simulation.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.DoublePredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +22,17 @@ import org.jspecify.annotations.Nullable;
  * end before the final state is computed.
  */
 final class ClusterChanges {
-  private static final long MAX_ROLLOUT_NANOS = 90 * Scheduler.SECOND;
-  private static final long SLOW_LINK_BYTES_PER_SECOND = 200_000;
+  /**
+   * One recomputation of a large graph may need a whole timeout. A rollout causes about one with
+   * each of its minimum steps of 1, 8, 64, 512 and 1,024 buckets.
+   */
+  private static final int MAX_RECOMPUTATION_COUNT = 5;
 
-  private final Scheduler scheduler;
   private final ClientTransport transport;
   private final Workload workload;
   private final boolean hasExpiries;
   private final boolean hasRollouts;
-  private final boolean areRolloutsSlow;
+  private final long rolloutTimeoutNanos;
   private final boolean hasDefiningReads;
   private final @Nullable RollingUpgrade upgrade;
 
@@ -42,10 +42,9 @@ final class ClusterChanges {
       SimulatedCluster cluster,
       ClientTransport transport,
       Workload workload) {
-    scheduler = cluster.getScheduler();
-    areRolloutsSlow =
-        shape == RandomGraph.Shape.LARGE
-            && cluster.getSettings().raft().linkBytesPerSecond() <= SLOW_LINK_BYTES_PER_SECOND;
+    rolloutTimeoutNanos =
+        Convergence.STEP_TIMEOUT_NANOS
+            * (shape == RandomGraph.Shape.LARGE ? MAX_RECOMPUTATION_COUNT : 1);
     this.transport = transport;
     this.workload = workload;
     hasExpiries = seed % 6 == 1;
@@ -85,53 +84,12 @@ final class ClusterChanges {
                   .filter(EvidenceRecord::hasTtlRemainingMs)
                   .toList());
     }
-    if (hasRollouts && areRolloutsSlow) {
-      waitForSlowRollouts(convergence);
-    } else if (hasRollouts) {
-      for (Rollout rollout : findRunningRollouts(convergence)) {
-        waitForRollout(convergence, rollout.getFunction());
-      }
-    }
-  }
-
-  /** Wide aggregates are repaired after every step, so each tenth has a timeout of its own. */
-  private void waitForRollout(Convergence convergence, String function) {
-    for (int tenth = 1; tenth <= 11; tenth++) {
-      int percent = 10 * tenth;
-      waitForAdvance(convergence, function, movedPercent -> movedPercent >= percent);
-    }
-  }
-
-  /** Waits until the rollout has ended, or {@code isReached} accepts its moved percentage. */
-  private void waitForAdvance(Convergence convergence, String function, DoublePredicate isReached) {
-    convergence.waitUntilEmpty(
-        CLUSTER_CONVERGES,
-        "rollouts do not advance",
-        () ->
-            findRunningRollouts(convergence).stream()
-                .filter(rollout -> rollout.getFunction().equals(function))
-                .filter(rollout -> !isReached.test(rollout.getMovedPercent()))
-                .toList());
-  }
-
-  /**
-   * Every rollout must keep moving facts until it ends. With wide aggregates and a slow network
-   * that takes thousands of seconds, so an operator then pauses those that have just advanced.
-   */
-  private void waitForSlowRollouts(Convergence convergence) {
-    long deadlineNanos = scheduler.getTimeNanos() + MAX_ROLLOUT_NANOS;
-    for (List<Rollout> running = findRunningRollouts(convergence);
-        !running.isEmpty();
-        running = findRunningRollouts(convergence)) {
-      boolean isOverdue = scheduler.getTimeNanos() > deadlineNanos;
-      for (Rollout earlier : running) {
-        waitForAdvance(
-            convergence, earlier.getFunction(), percent -> percent > earlier.getMovedPercent());
-        if (isOverdue) {
-          workload.pauseRollout(earlier.getFunction());
-        }
-      }
-      scheduler.runFor(Scheduler.SECOND);
+    if (hasRollouts) {
+      convergence.waitUntilEmpty(
+          CLUSTER_CONVERGES,
+          "rollouts do not end",
+          rolloutTimeoutNanos,
+          () -> findRunningRollouts(convergence));
     }
   }
 

@@ -40,7 +40,7 @@ import java.util.function.Supplier;
 
 /** Runs a cluster without faults and load until it has reached the recomputed state. */
 final class Convergence {
-  private static final long STEP_TIMEOUT_NANOS = 90 * SECOND;
+  static final long STEP_TIMEOUT_NANOS = 90 * SECOND;
   private static final long POLL_NANOS = 30 * MILLISECOND;
 
   private final SimulatedCluster cluster;
@@ -182,10 +182,15 @@ final class Convergence {
   }
 
   void waitUntilEmpty(Invariant invariant, String problem, Supplier<List<?>> finder) {
+    waitUntilEmpty(invariant, problem, STEP_TIMEOUT_NANOS, finder);
+  }
+
+  void waitUntilEmpty(
+      Invariant invariant, String problem, long timeoutNanos, Supplier<List<?>> finder) {
     long startNanos = scheduler.getTimeNanos();
     for (List<?> found = finder.get(); !found.isEmpty(); found = finder.get()) {
       long elapsedNanos = scheduler.getTimeNanos() - startNanos;
-      if (elapsedNanos > STEP_TIMEOUT_NANOS) {
+      if (elapsedNanos > timeoutNanos) {
         traceExplanations();
         throw invariant.createStall(
             problem + ": " + found.size() + ", among them " + found.stream().limit(20).toList());

@@ -41,6 +41,7 @@ record RolloutReporter(
             .setTotalActiveCount(causes.getTotalActiveCount())
             .setLeaseCount(leases.getCount())
             .setCommitCount(term.log().getNextVersion())
+            .setFactCount(term.store().getTable().getSize())
             .setStarvedCount(starvedTasks.getCount());
     progress.getMovesBuilder().setTerm(term.number());
     MoveCounter moves = next.findMoveCounter(term.evidence());

@@ -29,6 +29,7 @@ final class RolloutCounts {
           .setTotalActiveCount(sum.getTotalActiveCount() + part.getTotalActiveCount())
           .setLeaseCount(sum.getLeaseCount() + part.getLeaseCount())
           .setCommitCount(sum.getCommitCount() + part.getCommitCount())
+          .setFactCount(sum.getFactCount() + part.getFactCount())
           .setStarvedCount(sum.getStarvedCount() + part.getStarvedCount());
     }
     Rollout.Builder status = rollout.getStatusBuilder();

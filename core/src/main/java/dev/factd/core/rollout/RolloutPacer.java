@@ -20,6 +20,9 @@ import java.util.concurrent.TimeUnit;
 final class RolloutPacer {
   private static final int MAX_STEP_BUCKET_COUNT = 8;
 
+  /** Multiplies the smallest step after each recomputation's worth of repairs. */
+  private static final int STEP_GROWTH_FACTOR = 8;
+
   /** No step follows while the facts of this many buckets are stale, even if workers are idle. */
   private static final int MAX_STALE_BUCKET_COUNT = 4;
 
@@ -41,7 +44,13 @@ final class RolloutPacer {
   private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private int stepBucketCount = 1;
+  private int minStepBucketCount = 1;
   private long stepNanos;
+
+  /** An estimate of the commits that the rollout has caused since minStepBucketCount was set. */
+  private double repairCount;
+
+  private long polledCommitCount = Long.MAX_VALUE;
 
   /** The time from the last step until all shards had found its facts, or -1 until then. */
   private long reactionNanos;
@@ -69,6 +78,7 @@ final class RolloutPacer {
   void advanceRollout(RolloutRow.Builder rollout, RolloutProgress progress, long now) {
     Rollout.Builder status = rollout.getStatusBuilder();
     recordRate(progress.getCommitCount(), now);
+    countRepairs(progress);
     workerSeenNanos = progress.getLacksWorker() ? workerSeenNanos : now;
     if (progress.getIsSearching()) {
       status.setDetail("a shard is searching for stale facts");
@@ -165,7 +175,21 @@ final class RolloutPacer {
     } else if (now - stepNanos - reactionNanos > LONG_STEP_NANOS) {
       stepBucketCount = isOverdue ? 1 : Math.ceilDiv(stepBucketCount, 2);
     }
-    return stepBucketCount;
+    return Math.max(stepBucketCount, minStepBucketCount);
+  }
+
+  /**
+   * More repairs than the cluster has facts show that each step recomputes the same dependents.
+   * Only fewer steps reduce that work.
+   */
+  private void countRepairs(RolloutProgress progress) {
+    double share = (double) progress.getActiveCount() / Math.max(1, progress.getTotalActiveCount());
+    repairCount += share * (double) Math.max(0, progress.getCommitCount() - polledCommitCount);
+    polledCommitCount = progress.getCommitCount();
+    if (repairCount > (double) progress.getFactCount()) {
+      repairCount = 0;
+      minStepBucketCount = Math.min(minStepBucketCount * STEP_GROWTH_FACTOR, FunctionBuckets.COUNT);
+    }
   }
 
   private static String describeRepairs(RolloutProgress progress) {

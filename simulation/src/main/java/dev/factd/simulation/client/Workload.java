@@ -5,13 +5,10 @@ import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
 import com.google.common.collect.Maps;
 import dev.factd.core.api.NodeApi;
-import dev.factd.protocol.Change;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.GetRequest;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.Notice;
-import dev.factd.protocol.RolloutAction;
-import dev.factd.protocol.RolloutChange;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.ShardStatus;
@@ -110,17 +107,6 @@ public final class Workload {
   /** Adds staged writes to the started load. */
   public void startStagedWrites() {
     writeLoad.startStagedWrites(() -> isActive);
-  }
-
-  public void pauseRollout(String function) {
-    RolloutChange.Builder pause =
-        RolloutChange.newBuilder()
-            .setFunction(function)
-            .setAction(RolloutAction.ROLLOUT_ACTION_PAUSE);
-    new Writer(cluster, transport)
-        .sendWrite(
-            WriteRequest.newBuilder().addChanges(Change.newBuilder().setChangeRollout(pause)),
-            _ -> {});
   }
 
   /** Enables define on read for all keys. Reads then carry definitions until the load stops. */

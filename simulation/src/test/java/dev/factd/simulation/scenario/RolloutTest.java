@@ -276,6 +276,25 @@ class RolloutTest {
   }
 
   @Test
+  void stepsGrowIfEachRecomputesTheSameDependents() {
+    try (TestCluster context = startWithValidQuotes()) {
+      context.defineFact("total", createReader(IntStream.range(0, 100).boxed()));
+      Program.Step readTotal = new Program.Read(Key.ofFact("total"));
+      defineFacts(
+          context,
+          "share",
+          _ -> new Program(READER_FUNCTION, List.of(readTotal), Integer.MAX_VALUE, 1_000_000));
+      startWorker(context, 2);
+      int leaseCount = waitUntilAllValid(context);
+
+      startRollout(context, 2, 100);
+      waitForState(context, ROLLOUT_STATE_COMPLETE);
+
+      assertThat(listLeasedKeys(context, leaseCount).size()).isLessThan(5 * 2 * FACT_COUNT);
+    }
+  }
+
+  @Test
   void settingTheRolloutsVersionMovesOnlyTheRemainingFacts() {
     try (TestCluster context = startWithValidQuotes()) {
       startWorker(context, 2);
