@@ -10,12 +10,12 @@ import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
-from types import FrameType, SimpleNamespace
+from types import FrameType
 from typing import Any
 from unittest.mock import MagicMock
 
 import pytest
-from factd import Client, ClientOptions, FactdError, PermanentError
+from factd import Client, ClientOptions, FactdError, Function, PermanentError, Worker
 from factd._cluster import Attempt
 from factd._signals import check_is_not_held, run_outside_main_thread
 from factd._streams import StreamSet
@@ -328,7 +328,6 @@ def test_client_reports_the_values_that_an_interrupted_close_has_discarded(
         client.close()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="On Python 3.14, an interrupt can leak the lock in Thread.start")
 def test_main_thread_takes_no_lock_of_threading_during_a_call(monkeypatch: pytest.MonkeyPatch) -> None:
     callers = []
     start_thread = threading.Thread.start
@@ -343,17 +342,33 @@ def test_main_thread_takes_no_lock_of_threading_during_a_call(monkeypatch: pytes
     assert threading.main_thread() not in callers
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="On Python 3.14, an interrupt can leak this lock, which has no owner")
-def test_interrupt_while_streams_close_leaves_their_lock_free() -> None:
-    lock = threading.Lock()
+def test_main_thread_starts_no_thread_from_connecting_to_closing(
+    node: FakeNode, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    callers = []
+    start_thread = threading.Thread.start
 
-    def acquire_and_interrupt() -> None:
-        lock.acquire()
-        raise KeyboardInterrupt
+    def record_caller(thread: threading.Thread) -> None:
+        callers.append(threading.current_thread())
+        start_thread(thread)
 
-    streams: Any = SimpleNamespace(_closed=MagicMock(), _lock=MagicMock())
-    streams._lock.__enter__.side_effect = acquire_and_interrupt
-    streams._lock.release = lock.release
-    with pytest.raises(KeyboardInterrupt):
-        StreamSet.close(streams)
-    assert not lock.locked()
+    monkeypatch.setattr(threading.Thread, "start", record_caller)
+    with Client(node.address) as client:
+        client.create_publisher()
+        client.consume("subscription", lambda _: None)
+        Worker([Function("function", lambda _: b"")], node.address).close()
+    assert callers
+    assert threading.main_thread() not in callers
+
+
+def test_main_thread_does_not_take_the_lock_of_the_streams_that_it_closes() -> None:
+    """The lock has no owner, so nothing could release it after an interrupt."""
+    callers = []
+    streams: Any = StreamSet.__new__(StreamSet)
+    streams._closed, streams._lock, streams._streams = MagicMock(), MagicMock(), {}
+    streams._lock.__enter__.side_effect = lambda: callers.append(threading.current_thread())
+
+    streams.close()
+
+    assert len(callers) == 1
+    assert threading.main_thread() not in callers

@@ -10,6 +10,7 @@ import grpc
 from factd._event import SignalSafeEvent
 from factd._fork import record_connection
 from factd._limits import MAX_MESSAGE_BYTES
+from factd._signals import start_thread
 from factd.errors import FactdError, convert_rpc_error, create_unavailable
 from factd.v1.cluster_pb2 import Topology
 
@@ -70,7 +71,7 @@ class Connection:
         self.is_closing = True
         # No thread can start while the interpreter exits.
         with suppress(RuntimeError):
-            threading.Thread(target=close_channel, name="factd-close", daemon=True).start()
+            start_thread("close", close_channel)
 
 
 class ClusterIdentity:

@@ -5,6 +5,7 @@ from a signal handler there leaves it locked. gRPC uses Condition, so its calls 
 Nor do the changes that wait for an answer, because later changes wait for them.
 """
 
+import _thread
 import os
 import sys
 import threading
@@ -21,6 +22,8 @@ from factd.v1.common_pb2 import ErrorCode
 
 _Result = TypeVar("_Result")
 
+_POLL_INTERVAL_S = 0.1
+
 
 class _CallThread:
     """The thread ends when this object is collected, so an exception from a signal handler cannot leak it."""
@@ -29,7 +32,17 @@ class _CallThread:
         self.jobs: SimpleQueue[object] = SimpleQueue()
         # The callback runs no Python code, in which an exception from a signal handler would be ignored.
         sentinel = weakref.ref(self, self.jobs.put)
-        threading.Thread(target=_run_jobs, args=[self.jobs, sentinel], name="factd-call", daemon=True).start()
+        thread = threading.Thread(target=_run_jobs, args=[self.jobs, sentinel], name="factd-call", daemon=True)
+        # Unlike Thread.start, this takes no lock.
+        _thread.start_new_thread(_start_or_run, (thread,))
+
+
+def _start_or_run(thread: threading.Thread) -> None:
+    try:
+        thread.start()
+    except RuntimeError:
+        # The interpreter has begun to exit, and a job may be waiting.
+        thread.run()
 
 
 @dataclass
@@ -82,6 +95,13 @@ def run_outside_main_thread(function: Callable[[], _Result], poll_interval_s: fl
     return cast(_Result, result)
 
 
+def start_thread(name: str, target: Callable[[], None], *, is_daemon: bool = True) -> threading.Thread:
+    """Thread.start takes a global lock, which an interrupt of the main thread could leave held."""
+    thread = threading.Thread(target=target, name=f"factd-{name}", daemon=is_daemon)
+    run_outside_main_thread(thread.start, _POLL_INTERVAL_S)
+    return thread
+
+
 def check_is_not_cancelled() -> None:
     if _thread_state.job and _thread_state.job.is_cancelled:
         raise CancelledError
@@ -106,7 +126,7 @@ def run_close(close: Callable[[], None], locks: Iterable[threading.RLock]) -> No
     """Run `close`. If this thread holds one of `locks`, start it on a thread for which the interpreter's exit waits."""
     locks = tuple(locks)
     if any(map(_is_held, locks)):
-        threading.Thread(target=close, name="factd-deferred-close", daemon=False).start()
+        start_thread("deferred-close", close, is_daemon=False)
         return
     try:
         close()

@@ -18,6 +18,7 @@ from factd._calls import fetch_topology
 from factd._cluster import PROBE_TIMEOUT_S, Cluster
 from factd._event import SignalSafeEvent
 from factd._receipts import Receipts
+from factd._signals import run_outside_main_thread, start_thread
 from factd._watchdog import MIN_TIMEOUT_TICK_COUNT, TICK_S, Watchdog
 from factd.errors import FactdError, PermanentError, RetryableError, create_unavailable
 from factd.v1.common_pb2 import StreamPosition
@@ -36,12 +37,6 @@ _PROBES: dict[str, Message] = {
     "StreamWrites": WriteRequests(is_probe=True),
     "Work": WorkRequest(is_probe=True),
 }
-
-
-def start_thread(name: str, target: Callable[[], None]) -> threading.Thread:
-    thread = threading.Thread(target=target, name=f"factd-{name}", daemon=True)
-    thread.start()
-    return thread
 
 
 class RateLimitedLog:
@@ -165,7 +160,10 @@ class StreamSet:
     def close(self) -> None:
         """Deliver the queued requests, and end the streams."""
         self._closed.set()
-        # No stream opens after this block. A call inside it could run a signal handler that closes again.
+        run_outside_main_thread(self._end_streams, TICK_S)
+
+    def _end_streams(self) -> None:
+        # No stream opens after this block.
         with self._lock:
             streams = self._streams
         for stream in streams.values():

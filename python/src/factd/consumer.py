@@ -13,6 +13,7 @@ from factd._event import SignalSafeEvent
 from factd._limits import clamp_timeout
 from factd._service import Service, Termination
 from factd._shards import list_split_shards
+from factd._signals import start_thread
 from factd._streams import Stream, StreamSet
 from factd.errors import PermanentError
 from factd.v1.common_pb2 import ErrorCode
@@ -47,8 +48,8 @@ class NoticeConsumer(Service):
         self._receiver = _Receiver(subscription, self._termination)
         self._streams = StreamSet(cluster, "Consume", self._receiver, to_every_node=True)
         self._thread_ended = SignalSafeEvent()
-        self._thread = threading.Thread(target=self._handle_batches, name="factd-consumer", daemon=True)
-        self._thread.start()
+        self._thread: threading.Thread | None = None
+        start_thread("consumer", self._handle_batches)
 
     def close(self) -> None:
         """Stop after the running call of the handler, for which this waits up to the client's timeout."""
@@ -61,6 +62,7 @@ class NoticeConsumer(Service):
             self._streams.close()
 
     def _handle_batches(self) -> None:
+        self._thread = threading.current_thread()
         try:
             for stream, batch, revocation_count in iter(self._receiver.batches.get, None):
                 self._receiver.count_queued_bytes(-batch.ByteSize())

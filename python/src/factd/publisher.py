@@ -14,8 +14,8 @@ from factd._event import SignalSafeEvent
 from factd._fork import ProcessOwner
 from factd._limits import check_key, check_value, convert_ttl, split_into_batches
 from factd._locks import LockSet
-from factd._signals import check_is_not_held, release_leaked_locks, run_close
-from factd._streams import LOGGER, Stream, StreamSet, start_thread
+from factd._signals import check_is_not_held, release_leaked_locks, run_close, start_thread
+from factd._streams import LOGGER, Stream, StreamSet
 from factd._writes import Writer, find_rejection
 from factd.errors import (
     FactdError,

@@ -15,8 +15,8 @@ from factd._fork import add_to_worker_count, check_can_connect
 from factd._hung_runs import HungRun, HungRuns
 from factd._limits import check_value, clamp_timeout, convert_to_milliseconds
 from factd._service import Service, Termination
-from factd._signals import run_outside_main_thread
-from factd._streams import RateLimitedLog, StreamSet, start_thread
+from factd._signals import run_outside_main_thread, start_thread
+from factd._streams import RateLimitedLog, StreamSet
 from factd._watchdog import TICK_S
 from factd.context import FactContext
 from factd.options import ClientOptions
