@@ -30,6 +30,20 @@ The root leader polls the shards, and `RolloutPacer` moves up to 8 buckets when 
 effect. At most 4 buckets' facts are stale. Under another backlog it moves one bucket a second. It also waits for starved facts, because an aggregate with
 inputs in every bucket can commit only between two steps.
 
+### Dependents that every step repairs again
+
+In large random graphs a bucket had about one fact, and its step cost up to 1,200 repairs of dependents. The pacer took a long step for a large one and halved it, so the same
+dependents were recomputed hundreds of times. On a link of 200 kB/s, one rollout moved 4% in 90 s.
+
+| Option | Verdict |
+| --- | --- |
+| Grow the step with the repairs for each moved fact | A plain fan-out has the same ratio and repeats nothing, so it would only make more facts STALE. |
+| Grow it until the projected work is two recomputations | A random graph then gets two or three steps, which is the outage that a rollout avoids. |
+| **Multiply the smallest step by 8 each time the rollout has caused as many commits as the cluster has facts** | Chosen. No rollout without repeated repairs reaches that count, and any costs about five recomputations at most. |
+
+The commits are estimated from the rollout's share of the active repairs at each poll. With 1,000 readers of one total, `RolloutTest.stepsGrowIfEachRecomputesTheSameDependents` took 61,446 leases before, and
+takes under 10,000. Of 95 seeds with a large graph, the slowest ends its three rollouts in 132 s.
+
 ## Measurements
 
 `workloads/fulwood-rollout.json`, shortened to one rollout of the 2,000,000 quotes, on 32 cores. One run each, with 0 violations in 16.8 million operations.
@@ -44,11 +58,9 @@ inputs in every bucket can commit only between two steps.
 ## Limits
 
 - A commit of release 0.5.0 or earlier names no bucket, so all such facts of a function go stale at its first step.
-- An aggregate over a function has up to 1,024 more entries, and is repaired after each step. With many of them, simulation seeds moved only 4 buckets a second.
-  On a link of 200 kB/s it was 4% in 90 s. The simulation gives each tenth of a rollout a timeout of its own. Only with a large graph
-  on that link does it require just progress, and pause a rollout that still advances after 90 s.
+- An aggregate over a function has up to 1,024 more entries, and is repaired after each step.
 - The cost of the bucket entries to lookups and commits outside a rollout was not measured on its own.
 
 ## Next steps
 
-Measure that cost. Let the pacer take larger steps when wide aggregates dominate the repairs, so that slow seeds can be required to end too.
+Measure that cost.

@@ -8,9 +8,9 @@
 
 **Fix.** When an exception leaves `publish`, `flush` or `close`, the thread releases the client's locks that it still holds. Other calls take those locks on another thread.
 
-**What remains.** Two locks have no owner and are not covered: that of a stream set in `close`, and one in the standard library's `Thread.start`.
-A tester (a model) got a hang after 80 to 920 interrupts. Both have tests that are expected to fail.
+**Two locks without an owner.** Those of a stream set and of `Thread.start` still hung a process after 80 to 920 interrupts. The main thread now takes neither: a call thread starts other threads and
+closes the streams, and is itself started through `_thread.start_new_thread`, which takes no lock.
 
-**Cost.** None without an exception.
+**Cost.** One hand-off for each thread that the main thread starts.
 
 **Test.** `test_interrupt_before_a_with_block_leaves_no_lock_held` in `conformance/test_python_close.py`, which imitates that interpreter.
