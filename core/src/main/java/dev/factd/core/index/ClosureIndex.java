@@ -26,6 +26,7 @@ public final class ClosureIndex {
 
   final PostingTable factPostings = new PostingTable();
   final PostingTable groupPostings = new PostingTable();
+  private final PrefixFilter filter = new PrefixFilter(factPostings, groupPostings);
 
   // The number of closures that have each key set, by the hash of its content.
   private final Long2IntOpenHashMap keySetCounts = new Long2IntOpenHashMap();
@@ -77,6 +78,14 @@ public final class ClosureIndex {
       postings.add(getPrefix(setId) | owner);
     }
     factPostings.addAll(postings);
+    for (int index = 0; index < postings.size(); index++) {
+      filter.addPosting(postings.getLong(index));
+    }
+  }
+
+  /** If not, a {@link DependentSearch} for the changed key would find nothing in this index. */
+  public boolean mayHaveDependents(long hash) {
+    return KeyHash.getKind(hash) != KeyHash.EVIDENCE || filter.mayContain(getPrefix(hash));
   }
 
   private static boolean hasPosting(long keyHash, long factHash) {
@@ -97,9 +106,9 @@ public final class ClosureIndex {
     return factPostings.getMemoryBytes() + groupPostings.getMemoryBytes();
   }
 
-  /** See {@link PostingTable#compact}. */
+  /** Takes a step of {@link PostingTable#compact}, or rebuilds a part of the filter. */
   public boolean compact() {
-    return factPostings.compact() || groupPostings.compact();
+    return factPostings.compact() || groupPostings.compact() || filter.advanceRebuild();
   }
 
   /** Adds or removes the postings of the segments, and of the keys that {@code other} lacks. */
@@ -150,15 +159,16 @@ public final class ClosureIndex {
     return setId;
   }
 
-  private static void updateKeySetPosting(PostingTable table, long setId, long owner, int delta) {
+  private void updateKeySetPosting(PostingTable table, long setId, long owner, int delta) {
     if (setId != 0) {
       updatePosting(table, getPrefix(setId) | owner, delta);
     }
   }
 
-  private static void updatePosting(PostingTable table, long posting, int delta) {
+  private void updatePosting(PostingTable table, long posting, int delta) {
     if (delta > 0) {
       table.add(posting);
+      filter.addPosting(posting);
     } else {
       table.remove(posting);
     }

@@ -35,6 +35,7 @@ public final class ReplicaIndex implements FactStore.Listener {
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int SEARCH_DELAY_TICK_COUNT = 10;
   private static final int STEP_SIZE = 256;
+  private static final int FILTERED_KEYS_PER_SEARCH = 64;
   private static final int PAGE_SIZE = 64;
   private static final int COMPACTED_BLOCKS_PER_STEP = 8;
 
@@ -116,6 +117,11 @@ public final class ReplicaIndex implements FactStore.Listener {
   /** Any thread may call it, and gets a recent value. */
   public long getStaleTableBytes() {
     return staleHashes.getMemoryBytes();
+  }
+
+  /** See {@link ClosureIndex#mayHaveDependents}. */
+  public boolean mayHaveDependents(long hash) {
+    return closures.mayHaveDependents(hash);
   }
 
   /** The search also covers the runs in {@code unlogged}, which no record has yet. */
@@ -328,8 +334,11 @@ public final class ReplicaIndex implements FactStore.Listener {
         budget -= page.size();
         checkDependents();
       } else if (nextKeyIndex < change.hashes.length) {
-        evidence.prefetchVersionGroup(LongArrayList.wrap(change.hashes), nextKeyIndex);
         long hash = change.hashes[nextKeyIndex++];
+        if (!closures.mayHaveDependents(hash)) {
+          budget += nextKeyIndex % FILTERED_KEYS_PER_SEARCH == 0 ? 0 : 1;
+          continue;
+        }
         // The search of a later change in the queue replaces this one.
         long version = evidence.getVersion(hash);
         if (version <= change.revision

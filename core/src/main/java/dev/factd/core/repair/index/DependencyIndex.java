@@ -84,6 +84,11 @@ public final class DependencyIndex {
     droppedSegmentIds.clear();
   }
 
+  /** See {@link ClosureIndex#mayHaveDependents}. */
+  boolean mayHaveDependents(long hash) {
+    return term.index().mayHaveDependents(hash) || runs.mayHaveDependents(hash);
+  }
+
   public DependentSearch createSearch() {
     return term.index().createSearch(runs);
   }

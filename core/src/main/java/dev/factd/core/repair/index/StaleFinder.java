@@ -32,6 +32,7 @@ public final class StaleFinder {
   private final class Job {
     final long revision;
     final LongList changedHashes;
+    final boolean isBulk;
     final DependentSearch search = index.createSearch();
     int nextChange;
     // The changes before it have had their turn in findDefinition.
@@ -42,7 +43,8 @@ public final class StaleFinder {
     /** The facts that the search has visited were checked at this revision or a later one. */
     long visitedRevision;
 
-    Job(long revision, LongList changedHashes) {
+    Job(long revision, LongList changedHashes, boolean isBulk) {
+      this.isBulk = isBulk;
       this.revision = revision;
       this.changedHashes = changedHashes;
     }
@@ -133,14 +135,14 @@ public final class StaleFinder {
   }
 
   private boolean addJob(long revision, long[] changedHashes) {
-    LongList newHashes = new LongArrayList(changedHashes.length);
+    LongList newHashes = new LongArrayList();
     for (long hash : changedHashes) {
-      if (unstartedKeys.add(hash)) {
+      if (index.mayHaveDependents(hash) && unstartedKeys.add(hash)) {
         newHashes.add(hash);
       }
     }
     if (!newHashes.isEmpty()) {
-      jobs.addFirst(new Job(revision, newHashes));
+      jobs.addFirst(new Job(revision, newHashes, changedHashes.length > MAX_CAUSES_PER_REVISION));
     }
     return !newHashes.isEmpty();
   }
@@ -148,7 +150,7 @@ public final class StaleFinder {
   /** See {@link ReplicaIndex#setLateListener}. An entry is applying, so the check must wait. */
   private void addLateHash(long hash) {
     if (lateJob == null || lateJob.isFinished()) {
-      lateJob = new Job(indexedRevision + 1, LongList.of());
+      lateJob = new Job(indexedRevision + 1, LongList.of(), false);
       jobs.addFirst(lateJob);
     }
     if (KeyHash.getKind(hash) == KeyHash.SEGMENT) {
@@ -247,7 +249,7 @@ public final class StaleFinder {
   private void beginChange(Job job, long keyHash, CandidateBatch batch) {
     unstartedKeys.remove(keyHash);
     job.kind = CandidateBatch.Kind.DEPENDENTS;
-    job.cause = job.changedHashes.size() <= MAX_CAUSES_PER_REVISION ? keyHash : BULK_KEY;
+    job.cause = job.isBulk ? BULK_KEY : keyHash;
     batch.reset(CandidateBatch.Kind.SUSPECTS, UNKNOWN_KEY);
     if (KeyHash.getKind(keyHash) == KeyHash.FACT) {
       batch.reset(CandidateBatch.Kind.DEFINITIONS, keyHash).add(keyHash);
