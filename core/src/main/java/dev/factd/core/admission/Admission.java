@@ -1,5 +1,6 @@
 package dev.factd.core.admission;
 
+import com.google.protobuf.Message;
 import dev.factd.core.api.RequestException;
 import dev.factd.protocol.ErrorCode;
 import java.util.concurrent.atomic.AtomicLong;
@@ -7,6 +8,9 @@ import java.util.function.LongSupplier;
 
 /** Bounds the work of one kind that a node has accepted and not finished. Thread-safe. */
 public final class Admission {
+  // Counted for each request beside its encoded size.
+  private static final long REQUEST_OVERHEAD_BYTES = 1024;
+
   private final String unit;
   private final LongSupplier limit;
   private final AtomicLong used = new AtomicLong();
@@ -29,6 +33,13 @@ public final class Admission {
           ErrorCode.ERROR_CODE_OVERLOADED,
           "the node has " + maxAmount + " " + unit + " in progress");
     }
+  }
+
+  /** Acquires the bytes that a request takes, and returns their number. */
+  public long acquireRequest(Message request) {
+    long byteCount = request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+    acquire(byteCount);
+    return byteCount;
   }
 
   public void release(long amount) {

@@ -39,6 +39,8 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import dev.factd.protocol.WriteResponses;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -58,6 +60,24 @@ public interface NodeApi {
   }
 
   CompletableFuture<WriteResponse> write(WriteRequest request, Cancellation cancellation);
+
+  /**
+   * Like {@link #write} for each of {@code requests}, at a fraction of the cost. Each must satisfy
+   * {@link #isEvidenceWrite}. {@code sink} gets one response for each, as on StreamWrites, in
+   * groups and on any thread.
+   */
+  void writeEvidence(
+      List<WriteRequest> requests, Cancellation cancellation, Consumer<WriteResponses> sink);
+
+  /** Whether {@code request} has changes, and all are puts and deletes of evidence. */
+  static boolean isEvidenceWrite(WriteRequest request) {
+    for (int index = 0; index < request.getChangesCount(); index++) {
+      if (!request.getChanges(index).hasPut() && !request.getChanges(index).hasDeleteEvidence()) {
+        return false;
+      }
+    }
+    return request.getChangesCount() > 0;
+  }
 
   CompletableFuture<GetResponse> getEvidence(GetRequest request);
 

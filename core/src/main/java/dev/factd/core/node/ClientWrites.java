@@ -1,10 +1,14 @@
 package dev.factd.core.node;
 
+import dev.factd.core.admission.Admission;
 import dev.factd.core.admission.RequestQueue;
 import dev.factd.core.api.Cancellation;
+import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.root.FlatChange;
+import dev.factd.core.root.WriteCaller;
+import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.CollisionQuery;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.ShardRequest;
@@ -17,45 +21,139 @@ import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import dev.factd.protocol.WriteResponses;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** Appends validated client requests to the root log. Thread-safe. */
+/** Validates and admits the writes of clients, and appends them to the root log. Thread-safe. */
 final class ClientWrites {
-  // A write costs the node loops about as much as 16 of its changes do.
-  private static final int WRITE_COST = 16;
-  private static final int WINDOW_COST = 2048 * WRITE_COST;
+  // A write costs the node loops about as much as 3 of its changes do.
+  private static final int WRITE_COST = 3;
+  private static final int WINDOW_COST = 32_768;
+  // The records of a batch stay in the cache from their prefetch to their admission.
+  private static final int BATCH_COST = 1024;
 
   private final Member member;
   private final RequestQueue queue;
   private final ClusterCalls calls;
+  private final Admission admission;
   private final DefinitionLimits definitionLimits;
+  private final MemoryLimits memoryLimits;
   // Identify the writes that come without an id, which this node may have to send again.
   private final long clientId;
   private final AtomicLong lastSequence = new AtomicLong();
 
-  ClientWrites(
-      Member member, ClusterCalls calls, DefinitionLimits definitionLimits, long clientId) {
+  ClientWrites(Member member, ClusterCalls calls, Admission admission, long clientId) {
     this.member = member;
     this.calls = calls;
-    this.definitionLimits = definitionLimits;
+    this.admission = admission;
+    this.definitionLimits = new DefinitionLimits(member, calls);
+    this.memoryLimits = new MemoryLimits(member.getMemoryAdmission(), member.getEvidence());
     this.clientId = clientId;
     this.queue = new RequestQueue("writes", WINDOW_COST, member.loop, this::createRequestId);
+  }
+
+  /** {@code precondition} starts once the write is admitted, and must succeed before it is sent. */
+  CompletableFuture<WriteResponse> submitWrite(
+      WriteRequest request,
+      Cancellation cancellation,
+      Supplier<CompletableFuture<?>> precondition) {
+    Requests.checkWrite(request);
+    LoggedWrite write = FlatChange.encodeWrite(request);
+    prefetchRecords(List.of(write));
+    return memoryLimits.runStep(
+        memoryLimits.reserveWrite(request, write),
+        () ->
+            precondition.get().thenCompose(_ -> checkAndQueueWrite(request, write, cancellation)));
+  }
+
+  /** See {@link dev.factd.core.api.NodeApi#writeEvidence}. */
+  void submitEvidenceWrites(
+      List<WriteRequest> requests, Cancellation cancellation, Consumer<WriteResponses> sink) {
+    for (int start = 0, end = 0; start < requests.size(); start = end) {
+      long cost = 0;
+      for (; end < requests.size() && cost < BATCH_COST; end++) {
+        cost += WRITE_COST + requests.get(end).getChangesCount();
+      }
+      WriteBatch batch = admitBatch(requests.subList(start, end), cancellation, sink);
+      try {
+        if (!batch.isEmpty()) {
+          var _ =
+              queue
+                  .submitRequest(cost, cancellation, () -> batch.startWrites(this::appendWrite))
+                  .exceptionally(
+                      error -> {
+                        batch.refuseWrites((RequestException) error);
+                        return null;
+                      });
+        }
+      } catch (RequestException e) {
+        batch.refuseWrites(e);
+      }
+    }
+  }
+
+  private WriteBatch admitBatch(
+      List<WriteRequest> requests, Cancellation cancellation, Consumer<WriteResponses> sink) {
+    int nodeId = member.getConfig().nodeId();
+    WriteBatch batch = new WriteBatch(nodeId, member.loop, cancellation, this::releaseWrites, sink);
+    List<LoggedWrite> writes = requests.stream().map(FlatChange::encodeWrite).toList();
+    prefetchRecords(writes);
+    WriteResponses.Builder refusals = WriteResponses.newBuilder();
+    for (int index = 0; index < requests.size(); index++) {
+      WriteRequest request = requests.get(index);
+      long requestBytes = 0;
+      try {
+        requestBytes = admission.acquireRequest(request);
+        Requests.checkWrite(request);
+        Requests.require(
+            NodeApi.isEvidenceWrite(request), "a change is no put or delete of evidence");
+        batch.addWrite(
+            writes.get(index), requestBytes, memoryLimits.reserveWrite(request, writes.get(index)));
+      } catch (RequestException e) {
+        admission.release(requestBytes);
+        refusals.addResponses(WriteBatch.createRefusal(nodeId, request.getId().getSequence(), e));
+      }
+    }
+    if (refusals.getResponsesCount() > 0) {
+      sink.accept(refusals.build());
+    }
+    return batch;
+  }
+
+  private void prefetchRecords(List<LoggedWrite> writes) {
+    LongList hashes = new LongArrayList(writes.size());
+    for (LoggedWrite write : writes) {
+      for (int index = 0; index < write.getKeyHashesCount(); index++) {
+        hashes.add(write.getKeyHashes(index));
+      }
+    }
+    member.getEvidence().prefetchRecords(hashes);
+  }
+
+  private void releaseWrites(long requestBytes, MemorySize growth) {
+    admission.release(requestBytes);
+    member.getMemoryAdmission().endStep(growth);
   }
 
   /**
    * The root group does not know first definitions, so the shards check the hashes of redefined
    * keys: before the write, to refuse it, and after it, to detect a concurrent define.
    */
-  CompletableFuture<WriteResponse> submitWrite(WriteRequest request, Cancellation cancellation) {
+  private CompletableFuture<WriteResponse> checkAndQueueWrite(
+      WriteRequest request, LoggedWrite write, Cancellation cancellation) {
     List<Definition> definitions =
         request.getChangesList().stream()
             .filter(Change::hasRedefineFact)
             .map(Change::getRedefineFact)
             .toList();
     if (definitions.isEmpty()) {
-      return queueWrite(request, cancellation);
+      return queueWrite(write, cancellation);
     }
     List<String> redefinedKeys = definitions.stream().map(Definition::getKey).toList();
     return definitionLimits
@@ -64,7 +162,7 @@ final class ClientWrites {
         .thenCompose(
             collisions ->
                 collisions.isEmpty()
-                    ? queueWrite(request, cancellation)
+                    ? queueWrite(write, cancellation)
                         .thenCompose(response -> confirmRedefinitions(redefinedKeys, response))
                     : CompletableFuture.completedFuture(
                         createRefusal(request, collisions.getFirst())));
@@ -130,10 +228,9 @@ final class ClientWrites {
   }
 
   private CompletableFuture<WriteResponse> queueWrite(
-      WriteRequest request, Cancellation cancellation) {
-    LoggedWrite write = FlatChange.encodeWrite(request);
+      LoggedWrite write, Cancellation cancellation) {
     return queue.submitRequest(
-        WRITE_COST + request.getChangesCount(),
+        WRITE_COST + write.getKeyHashesCount(),
         cancellation,
         () -> appendWrite(write, cancellation));
   }
@@ -142,8 +239,12 @@ final class ClientWrites {
   private CompletableFuture<WriteResponse> appendWrite(
       LoggedWrite write, Cancellation cancellation) {
     CompletableFuture<WriteResponse> future = new CompletableFuture<>();
-    member.root.submitWrite(withId(write), cancellation, future);
+    appendWrite(write, WriteCaller.of(future, cancellation));
     return future;
+  }
+
+  private void appendWrite(LoggedWrite write, WriteCaller caller) {
+    member.root.submitWrite(withId(write), caller);
   }
 
   private LoggedWrite withId(LoggedWrite write) {

@@ -9,6 +9,7 @@ import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.MemorySize;
+import dev.factd.core.wire.LoggedWrite;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.DefineRequest;
@@ -58,15 +59,16 @@ final class MemoryLimits {
     for (Definition definition : request.getDefinitionsList()) {
       addDefinition(growth, definition);
     }
-    return runStep(growth, handler);
+    return runStep(reserveGrowth(growth), handler);
   }
 
-  <T> CompletableFuture<T> admitWrite(
-      WriteRequest request, Supplier<CompletableFuture<T>> handler) {
+  /** Throws OVERLOADED. The caller must pass the result to {@link MemoryAdmission#endStep}. */
+  MemorySize reserveWrite(WriteRequest request, LoggedWrite encoded) {
     Growth growth = new Growth();
-    for (Change change : request.getChangesList()) {
+    for (int index = 0; index < request.getChangesCount(); index++) {
+      Change change = request.getChanges(index);
       switch (change.getChangeCase()) {
-        case PUT -> addPut(growth, change.getPut());
+        case PUT -> addPut(growth, change.getPut(), encoded.getKeyHashes(index));
         case REDEFINE_FACT -> {
           // The root log has a copy until the next sweep.
           growth.addRecord(change.getSerializedSize(), MemoryLevel.NEW_DATA);
@@ -86,7 +88,7 @@ final class MemoryLimits {
         case DELETE_EVIDENCE, SET_HOLD_POLICY, CHANGE_NOT_SET -> {}
       }
     }
-    return runStep(growth, handler);
+    return reserveGrowth(growth);
   }
 
   private static void addDefinition(Growth growth, Definition definition) {
@@ -95,8 +97,8 @@ final class MemoryLimits {
         MemoryLevel.NEW_DATA);
   }
 
-  private void addPut(Growth growth, Put put) {
-    RootRecord row = evidence.getRecord(KeyHash.of(KeyHash.EVIDENCE, put.getKey()));
+  private void addPut(Growth growth, Put put, long hash) {
+    RootRecord row = evidence.getRecord(hash);
     if (row == null || row.isDeleted()) {
       growth.addRecord(put.getSerializedSize(), MemoryLevel.NEW_DATA);
       return;
@@ -115,9 +117,9 @@ final class MemoryLimits {
     }
   }
 
-  private <T> CompletableFuture<T> runStep(Growth growth, Supplier<CompletableFuture<T>> handler) {
+  private MemorySize reserveGrowth(Growth growth) {
     if (growth.level == null) {
-      return handler.get();
+      return MemorySize.ZERO;
     }
     MemoryAdmission.Refusal refusal = admission.tryReserve(growth.size, growth.level);
     if (refusal != null) {
@@ -128,8 +130,14 @@ final class MemoryLimits {
                   ? " for the data that is being added"
                   : "; delete data, add nodes or raise that limit before adding data"));
     }
+    return growth.size;
+  }
+
+  /** Releases {@code reservedSize} when the handler has finished. */
+  <T> CompletableFuture<T> runStep(
+      MemorySize reservedSize, Supplier<CompletableFuture<T>> handler) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    Handlers.runHandler(handler, () -> admission.endStep(growth.size), result);
+    Handlers.runHandler(handler, () -> admission.endStep(reservedSize), result);
     return result;
   }
 }

@@ -61,6 +61,8 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import dev.factd.protocol.WriteResponses;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -68,9 +70,6 @@ import java.util.function.Supplier;
 
 /** One factd node: validates and admits client requests, and hands them to its replicas. */
 public final class Node implements NodeApi {
-  // Counted for each request beside its encoded size.
-  private static final long REQUEST_OVERHEAD_BYTES = 1024;
-
   // The definitions that may be on their way to the shards. A request adds the cost of a few more.
   private static final int DEFINITION_WINDOW_COUNT = 32_768;
   private static final int DEFINE_OVERHEAD_COUNT = 32;
@@ -98,7 +97,7 @@ public final class Node implements NodeApi {
     this.calls = new ClusterCalls(member);
     this.definitionLimits = new DefinitionLimits(member, calls);
     this.memoryLimits = new MemoryLimits(member.getMemoryAdmission(), member.getEvidence());
-    this.writes = new ClientWrites(member, calls, definitionLimits, clientId);
+    this.writes = new ClientWrites(member, calls, admission, clientId);
     this.subscriptions = new SubscriptionCalls(member, calls, writes);
     this.inspections = new InspectionCalls(member, calls);
     this.functions = new FunctionCalls(member, calls);
@@ -151,9 +150,9 @@ public final class Node implements NodeApi {
 
   /** Runs {@code handler}, which may throw a {@link RequestException}, within the memory bound. */
   private <T> CompletableFuture<T> admit(Message request, Supplier<CompletableFuture<T>> handler) {
-    long amount = request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+    long amount;
     try {
-      admission.acquire(amount);
+      amount = admission.acquireRequest(request);
     } catch (RequestException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -176,15 +175,15 @@ public final class Node implements NodeApi {
   public CompletableFuture<WriteResponse> write(WriteRequest request, Cancellation cancellation) {
     return admit(
         request,
-        () -> {
-          Requests.checkWrite(request);
-          return memoryLimits.admitWrite(
-              request,
-              () ->
-                  functions
-                      .checkRequiredWorkers(request)
-                      .thenCompose(_ -> writes.submitWrite(request, cancellation)));
-        });
+        () ->
+            writes.submitWrite(
+                request, cancellation, () -> functions.checkRequiredWorkers(request)));
+  }
+
+  @Override
+  public void writeEvidence(
+      List<WriteRequest> requests, Cancellation cancellation, Consumer<WriteResponses> sink) {
+    writes.submitEvidenceWrites(requests, cancellation, sink);
   }
 
   @Override

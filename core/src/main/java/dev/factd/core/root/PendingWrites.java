@@ -1,7 +1,6 @@
 package dev.factd.core.root;
 
 import dev.factd.core.admission.ScanPacer;
-import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.wire.LoggedWrite;
@@ -14,7 +13,6 @@ import dev.factd.protocol.WriteResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -32,21 +30,29 @@ final class PendingWrites {
   private static final class Write {
     LoggedWrite encoded;
     final long arrivalNanos;
-    final List<CompletableFuture<WriteResponse>> futures = new ArrayList<>(1);
-    final List<Cancellation> cancellations = new ArrayList<>(1);
+    final List<WriteCaller> callers = new ArrayList<>(1);
     boolean wasSent;
     // A snapshot may have hidden the entry that applied this write.
     boolean mayBeApplied;
     long resendNanos;
 
-    WriteRequest getRequest() {
-      return encoded.getRequest();
-    }
-
     Write(LoggedWrite encoded, long arrivalNanos) {
       this.encoded = encoded;
       this.arrivalNanos = arrivalNanos;
       this.resendNanos = arrivalNanos;
+    }
+
+    WriteRequest getRequest() {
+      return encoded.getRequest();
+    }
+
+    boolean isCancelled() {
+      for (WriteCaller caller : callers) {
+        if (!caller.isCancelled()) {
+          return false;
+        }
+      }
+      return !callers.isEmpty();
     }
   }
 
@@ -65,12 +71,11 @@ final class PendingWrites {
     this.scanPacer = new ScanPacer(loop.getNanoTime());
   }
 
-  void addWrite(
-      LoggedWrite encoded, Cancellation cancellation, CompletableFuture<WriteResponse> future) {
+  void addWrite(LoggedWrite encoded, WriteCaller caller) {
     WriteRequest request = encoded.getRequest();
     long identity = WriteHistory.identify(request.getId());
     Write write = writes.get(identity);
-    if (write == null || write.futures.isEmpty()) {
+    if (write == null || write.callers.isEmpty()) {
       write = new Write(encoded, loop.getNanoTime());
       writes.put(identity, write);
     } else if (!write
@@ -79,8 +84,7 @@ final class PendingWrites {
         .equals(request.getPreviousSequencesList())) {
       write.encoded = encoded;
     }
-    write.futures.add(future);
-    write.cancellations.add(cancellation);
+    write.callers.add(caller);
     queueSend(write);
   }
 
@@ -92,7 +96,7 @@ final class PendingWrites {
     if (write.mayBeApplied && response.getOutcome() == WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED) {
       failWrite(write, "the write has left the retry history");
     } else {
-      write.futures.forEach(future -> future.complete(response));
+      write.callers.forEach(caller -> caller.completeWrite(response));
     }
   }
 
@@ -111,16 +115,15 @@ final class PendingWrites {
     }
     for (Write write : List.copyOf(writes.values())) {
       long timeout = write.wasSent && isHealthy ? TIMEOUT_NANOS : UNSENT_TIMEOUT_NANOS;
-      write.cancellations.removeIf(Cancellation::isCancelled);
-      if (now - write.arrivalNanos > timeout || write.cancellations.isEmpty()) {
+      if (now - write.arrivalNanos > timeout || write.isCancelled()) {
         writes.remove(WriteHistory.identify(write.getRequest().getId()));
         failWrite(write, "no root leader committed the write in time");
       } else if (now - write.resendNanos >= 0) {
-        if (write.futures.isEmpty()) {
+        if (write.callers.isEmpty()) {
           writes.remove(WriteHistory.identify(write.getRequest().getId()));
         } else if (now - write.arrivalNanos > UNSENT_TIMEOUT_NANOS
             && lacksPreviousWrite(write.getRequest())) {
-          // It stays for a while without futures, so that its successors wait for its retry.
+          // It stays for a while without callers, so that its successors wait for its retry.
           failWrite(write, "a write in previous_sequences has not arrived");
           write.resendNanos = now + UNSENT_TIMEOUT_NANOS;
         } else {
@@ -142,8 +145,8 @@ final class PendingWrites {
         new RequestException(
             write.wasSent ? ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN : ErrorCode.ERROR_CODE_UNAVAILABLE,
             message);
-    write.futures.forEach(future -> future.completeExceptionally(error));
-    write.futures.clear();
+    write.callers.forEach(caller -> caller.failWrite(error));
+    write.callers.clear();
   }
 
   private void queueSend(Write write) {
@@ -155,7 +158,7 @@ final class PendingWrites {
 
   private void sendWrites() {
     long now = loop.getNanoTime();
-    List<Write> queued = unsent.stream().filter(write -> !write.futures.isEmpty()).toList();
+    List<Write> queued = unsent.stream().filter(write -> !write.callers.isEmpty()).toList();
     unsent.clear();
     for (int start = 0, end = 0; start < queued.size(); start = end) {
       LoggedWrites.Builder message = LoggedWrites.newBuilder();

@@ -6,7 +6,6 @@ import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
-import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
@@ -34,7 +33,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
@@ -219,15 +217,14 @@ public final class RootReplica implements StateMachine {
             .build();
   }
 
-  /** Completes {@code future} when the write is stable. {@code write} must have an id. */
-  public void submitWrite(
-      LoggedWrite write, Cancellation cancellation, CompletableFuture<WriteResponse> future) {
+  /** Answers {@code caller} when the write is stable. {@code write} must have an id. */
+  public void submitWrite(LoggedWrite write, WriteCaller caller) {
     WriteResponse earlier = state.history.findResult(write.getRequest().getId());
     // Only a later revision shows that an epoch, and so each write that it has applied, is stable.
     if (earlier != null && state.table.getRevision() > state.table.getRecoveryEpoch()) {
-      future.complete(earlier);
+      caller.completeWrite(earlier);
     } else {
-      pendingWrites.addWrite(write, cancellation, future);
+      pendingWrites.addWrite(write, caller);
     }
   }
 

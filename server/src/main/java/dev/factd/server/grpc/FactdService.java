@@ -299,6 +299,10 @@ final class FactdService extends FactdGrpc.FactdImplBase {
         requests.getTimeoutMs() == 0
             ? streamCancellation
             : () -> streamCancellation.isCancelled() || System.nanoTime() - deadlineNanos >= 0;
+    if (requests.getRequestsList().stream().allMatch(authorizedNode::isPermittedEvidenceWrite)) {
+      node.writeEvidence(requests.getRequestsList(), cancellation, sink::sendResponse);
+      return;
+    }
     for (WriteRequest request : requests.getRequestsList()) {
       long sequence = request.getId().getSequence();
       var _ =

@@ -57,6 +57,17 @@ public record AuthorizedNode(NodeApi node, Caller caller) {
         : AuditLog.logCall(caller, auditedChanges, () -> submitWrite(request, cancellation));
   }
 
+  /** Whether {@link NodeApi#writeEvidence} may get {@code request} as it is, without an audit. */
+  public boolean isPermittedEvidenceWrite(WriteRequest request) {
+    try {
+      return NodeApi.isEvidenceWrite(request)
+          && AuditLog.findAdministrativeChanges(request).isEmpty()
+          && caller.restrictWrite(request).equals(request);
+    } catch (RequestException _) {
+      return false;
+    }
+  }
+
   public CompletableFuture<DefineResponse> define(
       DefineRequest request, Cancellation cancellation) {
     return callIfPermitted(

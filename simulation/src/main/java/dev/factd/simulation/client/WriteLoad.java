@@ -28,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Sends random evidence writes, churn, definitions and changes of facts and functions. */
 final class WriteLoad {
@@ -87,8 +88,19 @@ final class WriteLoad {
     }
   }
 
+  /** Also starts a writer that sends its writes in batches. */
   void startStagedWrites(BooleanSupplier isActive) {
     scheduler.repeatWhile(isActive, drawIntervalNanos(50, 500), () -> writeStaged(isActive));
+    Writer writer = new Writer(cluster, transport);
+    scheduler.repeatWhile(
+        isActive,
+        drawIntervalNanos(100, 1_000),
+        () -> {
+          if (writer.getUnacknowledgedCount() == 0) {
+            writer.sendBatch(
+                Stream.generate(() -> drawChanges(0)).limit(random.nextInt(1, 20)).toList());
+          }
+        });
   }
 
   /** Starts a feed that renews a record, sometimes too late. */

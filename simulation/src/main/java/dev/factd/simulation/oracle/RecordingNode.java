@@ -67,6 +67,7 @@ import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import dev.factd.protocol.WriteResponses;
 import dev.factd.simulation.model.Values;
 import dev.factd.simulation.oracle.History.Instant;
 import dev.factd.simulation.oracle.History.KnownVersions;
@@ -74,14 +75,17 @@ import dev.factd.simulation.oracle.History.Listing;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Records the calls to one node, and checks the invariants that need no recomputation. */
@@ -111,15 +115,50 @@ public final class RecordingNode implements NodeApi {
   }
 
   @Override
+  public void writeEvidence(
+      List<WriteRequest> requests, Cancellation cancellation, Consumer<WriteResponses> sink) {
+    Map<Long, CompletableFuture<WriteResponse>> futuresBySequence = new HashMap<>();
+    for (WriteRequest request : requests) {
+      var _ =
+          observeWrite(
+              request,
+              () ->
+                  futuresBySequence.computeIfAbsent(
+                      request.getId().getSequence(), _ -> new CompletableFuture<>()));
+    }
+    node.writeEvidence(
+        requests,
+        cancellation,
+        responses -> {
+          for (WriteResponse response : responses.getResponsesList()) {
+            CompletableFuture<WriteResponse> future =
+                futuresBySequence.remove(response.getSequence());
+            history.checkInvariant(
+                REQUEST_IS_ANSWERED, future != null, () -> "a second " + response);
+            if (future != null && response.hasError()) {
+              future.completeExceptionally(new RequestException(response.getError()));
+            } else if (future != null) {
+              future.complete(response);
+            }
+          }
+          sink.accept(responses);
+        });
+  }
+
+  @Override
   public CompletableFuture<WriteResponse> write(WriteRequest request, Cancellation cancellation) {
+    return observeWrite(request, () -> node.write(request, cancellation));
+  }
+
+  private CompletableFuture<WriteResponse> observeWrite(
+      WriteRequest request, Supplier<CompletableFuture<WriteResponse>> call) {
     Instant start = history.getInstant();
     History.Write write =
         history.writes.computeIfAbsent(
             request.getId(),
             _ -> new History.Write(history.stageParts.expandWrite(request), start));
     write.receiverNodeIds.set(probe.getNodeId());
-    return observeCall(
-        request, node.write(request, cancellation), response -> recordWrite(write, response));
+    return observeCall(request, call.get(), response -> recordWrite(write, response));
   }
 
   private void recordWrite(History.Write write, WriteResponse response) {
