@@ -36,7 +36,7 @@ final class PrefixFilter {
      * The words are in the order of the postings, which a rebuild thus reads and writes in turn.
      */
     int getIndex(long posting) {
-      return (int) ((posting >>> 32) * words.length >>> 30);
+      return (int) (((posting >>> 32) * words.length) >>> 30);
     }
 
     static long getMask(long posting) {
