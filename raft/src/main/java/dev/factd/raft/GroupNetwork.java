@@ -28,6 +28,8 @@ final class GroupNetwork implements ReplicaNetwork {
   @Override
   public void sendMessage(int nodeId, RaftMessage message) {
     if (!(message instanceof RaftMessage.AppendRequest
+        || message instanceof RaftMessage.ForwardOrder
+        || message instanceof RaftMessage.ForwardedAppend
         || message instanceof RaftMessage.AppendReply
         || message instanceof RaftMessage.CommitNotice)) {
       sendControlMessage(nodeId, message);

@@ -30,7 +30,9 @@ final class WireCodec {
     POSITION_QUERY,
     POSITION_REPLY,
     CHUNK_REQUEST,
-    CHUNK_RESPONSE;
+    CHUNK_RESPONSE,
+    FORWARD_ORDER,
+    FORWARDED_APPEND;
 
     @SuppressWarnings("EnumOrdinal") // The ordinal is the type on the wire, so only append types.
     FieldWriter writeTo(FieldWriter output) {
@@ -48,6 +50,8 @@ final class WireCodec {
     int capacity = EMPTY_APPEND_BYTES;
     if (message instanceof RaftMessage.AppendRequest request) {
       capacity += FieldWriter.countDataBytes(request.entries());
+    } else if (message instanceof RaftMessage.ForwardedAppend forwarded) {
+      capacity += Integer.BYTES + FieldWriter.countDataBytes(forwarded.request().entries());
     }
     FieldWriter output = new FieldWriter(capacity).putInt(0).putInt(groupId);
     if (message instanceof RaftMessage raftMessage) {
@@ -77,13 +81,19 @@ final class WireCodec {
     long term = message.term();
     switch (message) {
       case RaftMessage.AppendRequest request ->
-          Type.APPEND_REQUEST
+          writeAppend(Type.APPEND_REQUEST.writeTo(output), request);
+      case RaftMessage.ForwardedAppend forwarded ->
+          writeAppend(
+              Type.FORWARDED_APPEND.writeTo(output).putInt(forwarded.leaderId()),
+              forwarded.request());
+      case RaftMessage.ForwardOrder order ->
+          Type.FORWARD_ORDER
               .writeTo(output)
               .putLong(term)
-              .putLong(request.sequence())
-              .putPosition(request.previous())
-              .putEntries(request.entries())
-              .putLong(request.commitIndex());
+              .putLong(order.sequence())
+              .putInt(order.learnerId())
+              .putPosition(order.previous())
+              .putPosition(order.last());
       case RaftMessage.AppendReply reply ->
           Type.APPEND_REPLY
               .writeTo(output)
@@ -124,6 +134,20 @@ final class WireCodec {
     }
   }
 
+  private static void writeAppend(FieldWriter output, RaftMessage.AppendRequest request) {
+    output
+        .putLong(request.term())
+        .putLong(request.sequence())
+        .putPosition(request.previous())
+        .putEntries(request.entries())
+        .putLong(request.commitIndex());
+  }
+
+  private static RaftMessage.AppendRequest readAppend(FieldReader input) {
+    return new RaftMessage.AppendRequest(
+        input.getLong(), input.getLong(), input.getPosition(), input.getEntries(), input.getLong());
+  }
+
   private static void writeOtherMessage(FieldWriter output, Object message) {
     switch (message) {
       case PositionQuery query ->
@@ -156,13 +180,15 @@ final class WireCodec {
 
   private static Object readMessage(Type type, FieldReader input) {
     return switch (type) {
-      case APPEND_REQUEST ->
-          new RaftMessage.AppendRequest(
+      case APPEND_REQUEST -> readAppend(input);
+      case FORWARDED_APPEND -> new RaftMessage.ForwardedAppend(input.getInt(), readAppend(input));
+      case FORWARD_ORDER ->
+          new RaftMessage.ForwardOrder(
               input.getLong(),
               input.getLong(),
+              input.getInt(),
               input.getPosition(),
-              input.getEntries(),
-              input.getLong());
+              input.getPosition());
       case APPEND_REPLY ->
           new RaftMessage.AppendReply(
               input.getLong(), input.getLong(), input.getFlag(), input.getPosition());

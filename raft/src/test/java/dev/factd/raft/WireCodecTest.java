@@ -50,6 +50,11 @@ class WireCodecTest {
             new RaftMessage.AppendRequest(
                 1, 2, POSITION, List.of(new Entry(1, 8, null, MEMBERSHIP)), 3),
             new RaftMessage.AppendReply(1, 2, true, POSITION),
+            new RaftMessage.ForwardOrder(1, 2, 3, LogPosition.EMPTY, POSITION),
+            new RaftMessage.ForwardedAppend(
+                4,
+                new RaftMessage.AppendRequest(
+                    1, 2, POSITION, List.of(new Entry(1, 8, null, MEMBERSHIP)), 8)),
             new RaftMessage.CommitNotice(1, POSITION),
             new RaftMessage.Heartbeat(1, POSITION, 2, true),
             new RaftMessage.HeartbeatReply(1, POSITION),

@@ -10,6 +10,8 @@ import dev.factd.consensus.Takeover;
 import dev.factd.consensus.raft.RaftMessage.AppendReply;
 import dev.factd.consensus.raft.RaftMessage.AppendRequest;
 import dev.factd.consensus.raft.RaftMessage.CommitNotice;
+import dev.factd.consensus.raft.RaftMessage.ForwardOrder;
+import dev.factd.consensus.raft.RaftMessage.ForwardedAppend;
 import dev.factd.consensus.raft.RaftMessage.Heartbeat;
 import dev.factd.consensus.raft.RaftMessage.HeartbeatReply;
 import dev.factd.consensus.raft.RaftMessage.SnapshotOffer;
@@ -80,6 +82,8 @@ public final class RaftCore {
       leader.advanceReplication();
       monitor.checkLeadership(leader);
       unneededIndex = Math.min(unneededIndex, leader.findUnneededIndex());
+    } else if (Forwarding.isUsed(state)) {
+      unneededIndex = Math.min(unneededIndex, state.replicatedIndex);
     }
     state.flushOutput();
     log.evictEntries(unneededIndex, state.config.cacheBytes());
@@ -96,7 +100,11 @@ public final class RaftCore {
       case VoteRequest request -> election.handleRequest(senderId, request);
       case CommitNotice notice when isFromLeader -> follower.learnCommit(notice.committed());
       case TimeoutNow _ when isFromLeader -> election.campaign();
-      case CommitNotice _, TimeoutNow _ -> {}
+      case ForwardOrder order when isFromLeader -> Forwarding.handleOrder(state, order);
+      case ForwardedAppend(int leaderId, AppendRequest request)
+          when leaderId == state.leaderId && request.term() == state.getTerm() ->
+          follower.handleAppend(leaderId, request);
+      case CommitNotice _, TimeoutNow _, ForwardOrder _, ForwardedAppend _ -> {}
       case VoteReply _, AppendReply _, HeartbeatReply _ -> receiveReply(senderId, message);
     }
   }

@@ -30,6 +30,22 @@ public sealed interface RaftMessage {
   record AppendReply(long term, long sequence, boolean isAccepted, LogPosition position)
       implements RaftMessage {}
 
+  /**
+   * Has a voter send a learner the committed entries after {@code previous}, through {@code last}.
+   * It should stay in order with the {@link AppendRequest}s to that voter.
+   */
+  record ForwardOrder(
+      long term, long sequence, int learnerId, LogPosition previous, LogPosition last)
+      implements RaftMessage {}
+
+  /** The result of a {@link ForwardOrder}. The learner replies to the leader. */
+  record ForwardedAppend(int leaderId, AppendRequest request) implements RaftMessage {
+    @Override
+    public long term() {
+      return request.term();
+    }
+  }
+
   record SnapshotOffer(long term, long sequence, SnapshotInfo snapshot) implements RaftMessage {}
 
   record CommitNotice(long term, LogPosition committed) implements RaftMessage {}

@@ -7,6 +7,7 @@ import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.raft.RaftMessage.AppendReply;
 import dev.factd.consensus.raft.RaftMessage.AppendRequest;
 import dev.factd.consensus.raft.RaftMessage.CommitNotice;
+import dev.factd.consensus.raft.RaftMessage.ForwardOrder;
 import dev.factd.consensus.raft.RaftMessage.Heartbeat;
 import dev.factd.consensus.raft.RaftMessage.HeartbeatReply;
 import dev.factd.consensus.raft.RaftMessage.SnapshotOffer;
@@ -23,6 +24,9 @@ final class Replicator {
 
   /** After this many losses without progress, the link is taken to drop all entries. */
   private static final int MAX_LOSS_COUNT = 3;
+
+  /** The timeouts for which a learner gets its entries directly after forwarded ones were lost. */
+  private static final int FORWARDING_BACKOFF_TIMEOUT_COUNT = 2;
 
   final int nodeId;
   private final RaftState state;
@@ -47,6 +51,15 @@ final class Replicator {
   /** The value of {@link Leader#getAppendedBytes} from which a learner's batch is full. */
   private long fullBatchBytes;
 
+  /**
+   * The last entry of a learner's due batches, which a forwarder may send only after its commit.
+   */
+  private long dueIndex;
+
+  /** The voter through which the entries in flight travel, or {@link RaftCore#NO_NODE}. */
+  private int forwarderId = RaftCore.NO_NODE;
+
+  private long forwardingBackoffNanos;
   private long batchDeadlineNanos;
   private long noticeDeadlineNanos;
   private long probeDeadlineNanos;
@@ -89,6 +102,14 @@ final class Replicator {
         && matchIndex >= log.configurations.getLastIndex()
         && (nextIndex > log.getCommitIndex() || fullBatchBytes > 0)
         && timers.getNanos() - window.getOldestSentNanos() < timers.getTimeoutNanos() / 2;
+  }
+
+  /** Returns whether the member has been sent every committed entry, and probably has it. */
+  boolean canForward() {
+    return isResponsive()
+        && !state.downNodeIds.contains(nodeId)
+        && !isProbing
+        && nextIndex > log.getCommitIndex();
   }
 
   boolean isLosingEntries() {
@@ -140,6 +161,11 @@ final class Replicator {
     if (window.getByteCount() > 0 && lossCount++ == 0) {
       firstLossNanos = timers.getNanos();
     }
+    if (forwarderId != RaftCore.NO_NODE && window.getByteCount() > 0) {
+      forwardingBackoffNanos =
+          timers.getNanos() + FORWARDING_BACKOFF_TIMEOUT_COUNT * timers.getTimeoutNanos();
+    }
+    forwarderId = RaftCore.NO_NODE;
     matchIndex = Math.min(matchIndex, index);
     nextIndex = index + 1;
     window.releaseThrough(Long.MAX_VALUE);
@@ -151,7 +177,10 @@ final class Replicator {
 
   void onEntriesRead(List<Entry> entries) {
     isReading = false;
-    if (!entries.isEmpty() && entries.getFirst().index() == nextIndex && maySendEntries()) {
+    if (!entries.isEmpty()
+        && entries.getFirst().index() == nextIndex
+        && maySendEntries()
+        && forwarderId == RaftCore.NO_NODE) {
       sendEntries(entries);
     }
   }
@@ -160,14 +189,24 @@ final class Replicator {
     if (!isProbing && nextIndex <= log.getBaseIndex()) {
       restartAfter(nextIndex - 1);
     }
-    while (maySendEntries() && !isReading && isBatchDue()) {
+    while (maySendEntries() && !isReading && isBatchDue() && updateRoute()) {
       int maxBytes = state.config.batchBytes();
-      if (nextIndex >= log.getFirstCachedIndex()) {
+      if (forwarderId != RaftCore.NO_NODE) {
+        if (nextIndex > log.getCommitIndex()) {
+          break;
+        }
+        orderEntries(log.copyCachedEntries(nextIndex, log.getCommitIndex(), maxBytes));
+      } else if (nextIndex >= log.getFirstCachedIndex()) {
         sendEntries(log.copyCachedEntries(nextIndex, log.getLastIndex(), maxBytes));
       } else {
         isReading = true;
         state.output.readEntries(nodeId, nextIndex, log.getFirstCachedIndex() - 1, maxBytes);
       }
+    }
+    if (state.downNodeIds.contains(forwarderId) && !state.downNodeIds.contains(nodeId)) {
+      // The rejection of this probe ends the route.
+      probeDeadlineNanos =
+          Math.min(probeDeadlineNanos, lastRequestNanos + timers.getHeartbeatNanos(false) / 4);
     }
     if ((isProbing || matchIndex < nextIndex - 1) && timers.pollDeadline(probeDeadlineNanos)) {
       sendProbe();
@@ -199,21 +238,56 @@ final class Replicator {
 
   private boolean isBatchDue() {
     return state.isVoter(nodeId)
+        || nextIndex <= dueIndex
         || leader.getAppendedBytes() >= fullBatchBytes
         || timers.pollDeadline(batchDeadlineNanos);
   }
 
+  /** Returns false until the entries on another route are acknowledged, which must arrive first. */
+  private boolean updateRoute() {
+    int nextForwarderId =
+        nextIndex >= log.getFirstCachedIndex() && timers.getNanos() >= forwardingBackoffNanos
+            ? Forwarding.findForwarderId(state, leader, nodeId)
+            : RaftCore.NO_NODE;
+    if (window.getByteCount() == 0) {
+      forwarderId = nextForwarderId;
+    }
+    return forwarderId == nextForwarderId;
+  }
+
+  private void orderEntries(List<Entry> entries) {
+    if (leader.getAppendedBytes() >= fullBatchBytes || nextIndex > dueIndex) {
+      dueIndex = log.getLastIndex();
+      startBatch();
+    }
+    addToWindow(entries);
+    LogPosition previous = log.getPosition(nextIndex - 1);
+    LogPosition last = entries.getLast().getPosition();
+    state.sendMessage(
+        forwarderId,
+        new ForwardOrder(state.getTerm(), leader.takeSequence(), nodeId, previous, last));
+    recordRequest(entries.size());
+  }
+
   private void sendEntries(List<Entry> entries) {
+    addToWindow(entries);
+    sendRequest(entries);
+    startBatch();
+    if (nextIndex <= log.getLastIndex()) {
+      fullBatchBytes = 0;
+    }
+  }
+
+  private void addToWindow(List<Entry> entries) {
     if (window.getByteCount() == 0) {
       postponeProbe();
     }
     window.addRequest(entries, timers.getNanos());
-    sendRequest(entries);
+  }
+
+  private void startBatch() {
     batchDeadlineNanos = timers.getNanos() + LEARNER_DELAY_NANOS;
-    fullBatchBytes =
-        nextIndex > log.getLastIndex()
-            ? leader.getAppendedBytes() + ConsensusGroup.LEARNER_BATCH_BYTES
-            : 0;
+    fullBatchBytes = leader.getAppendedBytes() + ConsensusGroup.LEARNER_BATCH_BYTES;
   }
 
   private void sendRequest(List<Entry> entries) {
@@ -222,7 +296,11 @@ final class Replicator {
         nodeId,
         new AppendRequest(
             state.getTerm(), leader.takeSequence(), previous, entries, log.getCommitIndex()));
-    nextIndex += entries.size();
+    recordRequest(entries.size());
+  }
+
+  private void recordRequest(int entryCount) {
+    nextIndex += entryCount;
     sentCommitIndex = getUsableCommitIndex();
     lastRequestNanos = timers.getNanos();
   }

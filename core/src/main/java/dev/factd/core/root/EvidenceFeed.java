@@ -35,6 +35,8 @@ final class EvidenceFeed {
   // The log delivers a large entry promptly, so it is sent here only if that has failed.
   private static final long LARGE_ENTRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+  // If the writes fill two learner batches in this time, the log delivers small entries promptly too.
+  private static final long PROMPT_BATCHES_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   // A barrier would wait behind a larger entry, and no resend timeout suits every link. So only the
   // log carries it.
   private static final int MAX_ENTRY_BYTES = 256 << 10;
@@ -226,11 +228,12 @@ final class EvidenceFeed {
     }
     missing.removeIf(link -> link.entry().getRevision() <= peer.sentRevision);
     sync.setBaseRevision(peer.sentRevision).addAllCommittedVoters(voters);
+    boolean isLogPrompt = !missing.isEmpty() && isFillingBatches(now);
     for (long bytes = 0; bytes < MAX_MESSAGE_BYTES && !missing.isEmpty(); ) {
       Link link = missing.remove();
       int entryBytes = link.entry().getPayload().size();
       if (entryBytes > MAX_ENTRY_BYTES
-          || (entryBytes >= ConsensusGroup.LEARNER_BATCH_BYTES
+          || ((isLogPrompt || entryBytes >= ConsensusGroup.LEARNER_BATCH_BYTES)
               && now - link.receivedNanos() < LARGE_ENTRY_DELAY_NANOS)) {
         break;
       }
@@ -238,6 +241,21 @@ final class EvidenceFeed {
       bytes += entryBytes;
       peer.sentRevision = link.entry().getRevision();
     }
+  }
+
+  /** One large entry does not suffice: the small ones behind it may wait long for their batch. */
+  private boolean isFillingBatches(long now) {
+    long byteCount = 0;
+    for (Link link : retained.reversed()) {
+      if (now - link.receivedNanos() > PROMPT_BATCHES_NANOS) {
+        return false;
+      }
+      byteCount += Math.min(link.entry().getPayload().size(), ConsensusGroup.LEARNER_BATCH_BYTES);
+      if (byteCount >= 2L * ConsensusGroup.LEARNER_BATCH_BYTES) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Applies the entries that have become stable. */

@@ -33,10 +33,18 @@ final class SimulatedLinks implements ReplicaNetwork {
         () -> ownId + " -> " + nodeId + " group " + groupId + " " + message);
     Consumer<Replica> handler = peer -> peer.replica.receiveMessage(ownId, message);
     if (message instanceof RaftMessage.AppendRequest request) {
-      sendBulk(nodeId, request.entries().stream().mapToLong(Entry::getByteCount).sum(), handler);
+      sendBulk(nodeId, sumEntryBytes(request), handler);
+    } else if (message instanceof RaftMessage.ForwardedAppend forwarded) {
+      sendBulk(nodeId, sumEntryBytes(forwarded.request()), handler);
+    } else if (message instanceof RaftMessage.ForwardOrder) {
+      sendBulk(nodeId, 0, handler);
     } else {
       sendNow(nodeId, handler);
     }
+  }
+
+  private static long sumEntryBytes(RaftMessage.AppendRequest request) {
+    return request.entries().stream().mapToLong(Entry::getByteCount).sum();
   }
 
   @Override
