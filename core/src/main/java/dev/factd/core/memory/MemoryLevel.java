@@ -27,6 +27,9 @@ public enum MemoryLevel {
 
   public static final int MAX_VARIATION_BYTES = 64;
 
+  // The rows of 9 million stale facts. A larger storm continues as its repairs free rows.
+  private static final long MAX_STORM_RESERVE_BYTES = 1L << 30;
+
   // A step may end this far above its level. A node therefore reaches the level, and reports it.
   private static final int OVERSHOOT_PERCENT = 1;
 
@@ -65,7 +68,9 @@ public enum MemoryLevel {
    * reserve for a storm fits, and otherwise stays below the level of the repairs that free them.
    */
   static long getRowHeadroomBytes(MemoryLimit limit) {
-    return limit.getKind() == MemoryLimit.Kind.KIND_HEAP || FAILURE.getHeadroomBytes(limit) > 0
+    return limit.getKind() == MemoryLimit.Kind.KIND_HEAP
+            || limit.getUsedBytes() + limit.getReservedBytes()
+                < limit.getLimitBytes() * FAILURE.offHeapPercent / 100
         ? Long.MAX_VALUE
         : limit.getLimitBytes() * GROWTH.offHeapPercent / 100 - limit.getUsedBytes();
   }
@@ -75,7 +80,7 @@ public enum MemoryLevel {
     // Values may use the memory that is expected, which is partly meant for them.
     long usedBytes =
         limit.getUsedBytes()
-            + (this == REPAIR ? 0 : limit.getReservedBytes())
+            + (this == REPAIR ? 0 : Math.min(limit.getReservedBytes(), MAX_STORM_RESERVE_BYTES))
             + (compareTo(GROWTH) < 0 ? limit.getExpectedBytes() : 0);
     int percent = getPercent(limit);
     return usedBytes >= limit.getLimitBytes() * percent / 100

@@ -35,7 +35,8 @@ final class EvidenceFeed {
   // The log delivers a large entry promptly, so it is sent here only if that has failed.
   private static final long LARGE_ENTRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  // If the writes fill two learner batches in this time, the log delivers small entries promptly too.
+  // If the writes fill two learner batches in this time, the log delivers small entries promptly
+  // too.
   private static final long PROMPT_BATCHES_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   // A barrier would wait behind a larger entry, and no resend timeout suits every link. So only the
   // log carries it.

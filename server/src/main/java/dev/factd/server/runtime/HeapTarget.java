@@ -14,11 +14,12 @@ public final class HeapTarget {
   private static final String OPTION = "SoftMaxHeapSize";
   private static final long MIN_BYTES = 1L << 30;
   private static final long MAX_BYTES = 3L << 30;
+  private static final long MIN_PLANNED_BYTES = 2L << 30;
   private static final long GARBAGE_BYTES = 512L << 20;
   private static final long STEP_BYTES = 128L << 20;
 
   /** The highest target. A higher one of the operator's counts only as it is used. */
-  static final long CEILING_BYTES =
+  private static final long CEILING_BYTES =
       Longs.min(
           MAX_BYTES,
           getTotalMemoryBytes() / 4,
@@ -43,6 +44,13 @@ public final class HeapTarget {
     if (currentBytes != 0 && currentBytes != targetBytes) {
       setOption(targetBytes);
     }
+  }
+
+  /** Returns the soft limit to plan with: the current one, or one that a storm may soon need. */
+  static long getPlannedBytes() {
+    return currentBytes == 0
+        ? CEILING_BYTES
+        : Math.clamp(currentBytes, Math.min(MIN_PLANNED_BYTES, CEILING_BYTES), CEILING_BYTES);
   }
 
   static long computeBytes(long liveBytes, long ceilingBytes) {

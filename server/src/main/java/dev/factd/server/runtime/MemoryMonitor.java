@@ -85,7 +85,7 @@ final class MemoryMonitor {
     long directBytes = directPool.getMemoryUsed();
     long offHeapLimitBytes =
         computeOffHeapLimitBytes(
-            totalBytes - runtimeBytes, heapBytes, HeapTarget.CEILING_BYTES, heapLimitBytes);
+            totalBytes - runtimeBytes, heapBytes, HeapTarget.getPlannedBytes(), heapLimitBytes);
     long lowerLimitBytes = Math.min(directLimitBytes, offHeapLimitBytes);
     double directUtilization = (double) (directBytes + BUFFER_RESERVE_BYTES) / lowerLimitBytes;
     requestCollection(
