@@ -15,6 +15,7 @@ import dev.factd.core.wire.Sync;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,13 +64,10 @@ class EvidenceFeedTest {
     reports.recordReport(0, report.build(), true);
     MemoryAdmission admission = new MemoryAdmission();
     admission.update(reports, 1);
+    StoppedLoop loop = new StoppedLoop();
     EvidenceFeed feed =
         new EvidenceFeed(
-            0,
-            new RootState(new EvidenceTable()),
-            new StoppedLoop(),
-            admission.getBudgets(),
-            (_, _) -> {});
+            0, new RootState(new EvidenceTable()), loop, admission.getBudgets(), (_, _) -> {});
     RootEntry.Builder entry = RootEntry.newBuilder();
     entry
         .addWritesBuilder()
@@ -83,7 +81,12 @@ class EvidenceFeedTest {
       feed.receiveEntry(FeedEntry.newBuilder().setRevision(revision).setPayload(payload).build());
     }
 
+    // During a burst, the entries are left to the log.
     Sync.Builder sync = Sync.newBuilder();
+    feed.fillSync(1, sync, false);
+    assertThat(sync.getEntriesCount()).isZero();
+
+    loop.timeNanos += TimeUnit.MILLISECONDS.toNanos(11);
     feed.fillSync(1, sync, false);
     assertThat(sync.getEntriesCount() > 0).isEqualTo(retainsFirstEntry);
   }
