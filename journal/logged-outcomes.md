@@ -61,4 +61,5 @@ The first version still failed one test. A task had become a row while the input
 Treating every blocked fact as a candidate would be simpler, but each unrelated wait would then read all their records. Counting every unblocking, whatever the reader's age, would let a stream of them keep a wait from ending.
 Waits for one revision share their candidates, so a second wait still missed what had been defined since the first began. Documenting that as one wait was wrong: the answer depended on other clients.
 The first poll of a wait now raises the required version, and has the candidates collected again if any run has ended or is under way. The SDKs poll in short calls, and mark the later ones with `is_continuation`.
+A reader whose inherited reads were stale was exempt, so that churn of a failing record cannot keep unrelated waits from ending. That also exempted a chain behind a redefined input. Only a change of evidence exempts it now.
 A listing is unchanged: it reports what the runs have read so far.

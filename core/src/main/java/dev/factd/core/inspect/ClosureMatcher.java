@@ -7,9 +7,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
 /** Searches closures for an entry. It remembers the results for shared segments. */
-final class ClosureMatcher {
+public final class ClosureMatcher {
   /** Tests an entry. {@code encodedVersion} is for {@link Closure#decodeVersion}. */
-  interface EntryPredicate {
+  public interface EntryPredicate {
     boolean testEntry(long hash, long encodedVersion);
   }
 
@@ -19,13 +19,13 @@ final class ClosureMatcher {
   private final LongSet otherSegmentIds = new LongOpenHashSet();
   private boolean isFound;
 
-  ClosureMatcher(SegmentStore segments, EntryPredicate predicate) {
+  public ClosureMatcher(SegmentStore segments, EntryPredicate predicate) {
     this.segments = segments;
     this.predicate = predicate;
   }
 
   /** The result is UNKNOWN if no entry matches, and the shard has dropped one of the segments. */
-  Dependence matchClosure(Closure closure) {
+  public Dependence matchClosure(Closure closure) {
     if (hasMatchingEntry(closure)) {
       return Dependence.DEPENDENT;
     }

@@ -77,6 +77,8 @@ final class WriteProgress {
   // The state of the repairs before the candidates were collected.
   private long lastUnblocking;
   private long readsVersion;
+  private Map<Integer, Long> inputVersions = Map.of();
+  private boolean isFirstPass;
   // A wait has started since, and further facts may have become dependents before that.
   private boolean mayLackDependents;
   private boolean hasManyDependents;
@@ -215,6 +217,7 @@ final class WriteProgress {
     isPassUnfinished = true;
     previousPass = pass;
     pass = new Pass();
+    isFirstPass = !hasCandidates;
     if (hasCandidates) {
       uncheckedHashes = previousPass.remainingHashes;
       return;
@@ -222,6 +225,7 @@ final class WriteProgress {
     hasCandidates = true;
     lastUnblocking = repairs.findLastUnblocking(startNanos);
     readsVersion = repairs.getReadsVersion();
+    inputVersions = repairs.pollInputVersions();
     mayLackDependents = false;
     // An unblocked fact may have committed already, which its own readers must learn.
     changedVersion = log.getNextVersion() - 1;
@@ -327,7 +331,8 @@ final class WriteProgress {
   }
 
   private void finishPass() {
-    if (pass.getStaleCount() == 0 && areCandidatesOutdated()) {
+    // An unblocking during each collection must not keep the shard from replying.
+    if (pass.getStaleCount() == 0 && (isFirstPass ? mayLackDependents : areCandidatesOutdated())) {
       dropCandidates();
       loop.execute(this::runPass);
       return;
@@ -364,11 +369,14 @@ final class WriteProgress {
   }
 
   private ShardProgress createReply(RepairProgress counts) {
+    if (counts.getStaleCount() == 0 && !areCandidatesOutdated()) {
+      inputVersions = repairs.pollInputVersions();
+    }
     return ShardProgress.newBuilder()
         .setProgress(counts)
         .setHasUndeterminedFacts(undeterminedCount > 0)
         .setChangedVersion(changedVersion)
-        .putAllInputVersions(counts.getStaleCount() == 0 ? repairs.pollInputVersions() : Map.of())
+        .putAllInputVersions(inputVersions)
         .setUnchangedNanos(passEndNanos - changedNanos)
         .build();
   }

@@ -57,15 +57,20 @@ final class ParkedFacts {
       if (!watches.isInputFailed(rows.getFirstEdge(row))) {
         backlog.setFlags(row, rows.getFlags(row) & ~StatusRows.FAILED);
       }
-      if (rows.hasFlag(row, StatusRows.INPUT_BLOCKED) && !waitsForHint(row)) {
-        backlog.setFlags(row, rows.getFlags(row) | StatusRows.UNLOGGED_RUNS);
-        tasks.getUnblockedFacts().recordReader(rows.getStaleNanos(row));
-      }
+      recordUnblocking(row);
       backlog.queueRow(
           row, RowList.Rank.createCoarse(backlog.getKey(row).rank().cause(), true, false));
       tasks.publishStatus(rows.getHash(row));
     }
     step.queueRun();
+  }
+
+  /** Call before a PARKED row is queued. See {@link TaskTable#recordUnblocking}. */
+  void recordUnblocking(int row) {
+    if (rows.hasFlag(row, StatusRows.INPUT_BLOCKED) && !waitsForHint(row)) {
+      backlog.setFlags(row, rows.getFlags(row) | StatusRows.UNLOGGED_RUNS);
+      tasks.getUnblockedFacts().recordReader(rows.getStaleNanos(row));
+    }
   }
 
   /** Returns the row of the fact if it is PARKED, or else {@code NO_ROW}. */

@@ -2,6 +2,7 @@ package dev.factd.core.repair;
 
 import static dev.factd.core.table.RowTable.NO_ROW;
 
+import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.RecordView;
 import dev.factd.core.fact.RunOutcomes;
@@ -142,8 +143,14 @@ final class StaleFacts {
       return;
     }
     backlog.setFlags(row, rows.getFlags(row) & ~StatusRows.WAIT_CERTAIN);
-    if (rows.hasFlag(row, StatusRows.INPUT_BLOCKED)
-        && !segments.isCurrent(RunOutcomes.getReads(RunOutcomes.getOutcome(record)))) {
+    if (!rows.hasFlag(row, StatusRows.INPUT_BLOCKED)) {
+      return;
+    }
+    Closure reads = RunOutcomes.getReads(RunOutcomes.getOutcome(record));
+    if (!segments.isCurrent(reads)) {
+      if (tasks.hasChangedDefinition(reads)) {
+        parkedFacts.recordUnblocking(row);
+      }
       queueRow(row, record, suspectHash, StatusRows.FAILED);
     }
   }

@@ -10,6 +10,8 @@ import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.fact.RunOutcomes;
+import dev.factd.core.inspect.ClosureMatcher;
+import dev.factd.core.inspect.Dependence;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.log.LogReservation;
 import dev.factd.core.memory.HeapBudgets;
@@ -19,6 +21,7 @@ import dev.factd.core.repair.input.FailureMessages;
 import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.policy.Repair;
 import dev.factd.core.repair.worker.FunctionState;
+import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.RunOutcome;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -470,11 +473,22 @@ final class TaskTable {
     unblockedFacts.recordReader(task.createdNanos);
   }
 
-  /** After a change of its reads, the task is like any other stale fact. */
+  /** After a change of evidence alone, the task is like any other stale fact. */
   void recordUnblockingUnlessStale(Task task) {
-    if (term.store().getSegments().isCurrent(task.reads)) {
+    if (term.store().getSegments().isCurrent(task.reads) || hasChangedDefinition(task.reads)) {
       recordUnblocking(task);
     }
+  }
+
+  /** Whether a fact or a function that {@code reads} names has changed. */
+  boolean hasChangedDefinition(Closure reads) {
+    return new ClosureMatcher(
+                term.store().getSegments(),
+                (hash, version) ->
+                    KeyHash.getKind(hash) != KeyHash.EVIDENCE
+                        && term.evidence().getVersion(hash) > Closure.decodeVersion(version))
+            .matchClosure(reads)
+        != Dependence.INDEPENDENT;
   }
 
   /** A retry of a blocked input may read further keys, although no write has made it stale. */

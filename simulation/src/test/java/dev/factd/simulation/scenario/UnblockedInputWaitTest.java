@@ -5,6 +5,8 @@ import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.Cancellation;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListedFact;
@@ -98,6 +100,39 @@ class UnblockedInputWaitTest {
       context.waitUntilValid(price);
 
       assertWaitEndsWithValidFacts(context, revision);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 100", "false, 3000", "true, 100", "true, 3000"})
+  void waitCoversAChainWhoseInputWasRedefined(boolean hasFailed, int blockedMillis) {
+    try (TestCluster context = new TestCluster(1, 2)) {
+      context.electLeader(TestCluster.SHARD_GROUP + 1, INPUT_LEADER);
+      String cost = context.findKey("cost", 1);
+      if (hasFailed) {
+        List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("fee"), 1));
+        context.putEvidence("fee", 1);
+        context.defineFact(cost, new Program(TestCluster.FUNCTION, steps, 10, 0));
+      }
+      String input = cost;
+      for (int level = 1; level < 8; level++) {
+        String key = context.findKey("level/" + level + "/", level / 2 % 2);
+        context.defineFact(key, TestCluster.createProgram(10, 100, Key.ofFact(input)));
+        input = key;
+      }
+      context.startWorker();
+      context.runFor(500 + blockedMillis);
+      holdUpdates(context, INPUT_LEADER, TestCluster.SHARD_LEADER);
+      long revision = context.putEvidence("rate", 2).getRevision();
+      Program program = TestCluster.createProgram(10, 0, Key.ofEvidence("rate"));
+      Definition definition = context.catalog.createDefinition(cost, program, List.of());
+      if (!hasFailed) {
+        context.catalog.addInitialDefinition(definition);
+      }
+      context.writeChange(Change.newBuilder().setRedefineFact(definition).build());
+      context.waitUntilValid(cost);
+
+      assertWaitEndsOnlyAfterHealing(context, revision);
     }
   }
 
