@@ -44,10 +44,17 @@ public record ChangeTimes(
   }
 
   void encode(ByteWriter writer, long version) {
-    writer
-        .writeVarint(version - previousVersion)
-        .writeVarint(changedMillis)
-        .writeVarint(previousVersion - burstPreviousVersion)
-        .writeVarint(changedMillis - burstStartMillis);
+    writeDifference(writer, version - previousVersion);
+    writer.writeVarint(changedMillis);
+    writeDifference(writer, previousVersion - burstPreviousVersion);
+    writeDifference(writer, changedMillis - burstStartMillis);
+  }
+
+  /** Writes a varint of at least 3 bytes, so that a record keeps its cell when it changes again. */
+  private static void writeDifference(ByteWriter writer, long difference) {
+    int offset = writer.skip(2);
+    writer.getArray()[offset] = (byte) (difference | 0x80);
+    writer.getArray()[offset + 1] = (byte) (difference >>> 7 | 0x80);
+    writer.writeVarint(difference >>> 14);
   }
 }

@@ -18,6 +18,9 @@ final class EntryRows {
   /** The cache misses of this many keys overlap. */
   private static final int PREFETCH_GROUP_SIZE = 64;
 
+  /** The rows of a larger entry have left the cache before their publication. */
+  private static final int MAX_CACHED_ROW_COUNT = 2048;
+
   private final EvidenceTable table;
   private final long revision;
   private final int formatVersion;
@@ -177,9 +180,11 @@ final class EntryRows {
     for (int start = 0; start < rows.size(); start += PREFETCH_GROUP_SIZE) {
       List<PendingRow> groupRows =
           rows.subList(start, Math.min(rows.size(), start + PREFETCH_GROUP_SIZE));
-      group.clear();
-      groupRows.forEach(pending -> group.add(pending.hash));
-      table.prefetchRows(group);
+      if (rows.size() > MAX_CACHED_ROW_COUNT) {
+        group.clear();
+        groupRows.forEach(pending -> group.add(pending.hash));
+        table.prefetchRecords(group);
+      }
       for (PendingRow pending : groupRows) {
         if (pending.row != null) {
           publishRow(pending.hash, addChangeTimes(pending, pending.row), changedHashes);

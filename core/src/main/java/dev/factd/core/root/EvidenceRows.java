@@ -1,6 +1,7 @@
 package dev.factd.core.root;
 
 import dev.factd.core.api.RequestException;
+import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.LongTable;
@@ -19,12 +20,10 @@ final class EvidenceRows {
   static final int KIND_COUNT = 3;
 
   // One table per kind: most closure entries name facts and functions, whose tables stay in cache.
+  // See RootRecord.getStamp.
   final RecordTable[] records = new RecordTable[KIND_COUNT];
 
-  // The version times 2, plus 1 for a tombstone.
-  final LongTable[] versions = new LongTable[KIND_COUNT];
-
-  // By FunctionBuckets.removeBucket. It replaces the versions of that kind.
+  // By FunctionBuckets.removeBucket. It replaces the stamps of that kind.
   final Map<Long, Deployment> deployments = new ConcurrentHashMap<>();
 
   // The functions that have an unfinished rollout.
@@ -44,20 +43,21 @@ final class EvidenceRows {
 
   // By kind. Excludes the queued tombstones whose keys have been written again.
   final int[] tombstoneCounts = new int[KIND_COUNT];
+  private final ByteWriter writer = new ByteWriter();
+
   boolean lacksValues;
   SystemRecordIndex systemRecords = new SystemRecordIndex();
 
   EvidenceRows(int... expectedSizes) {
     for (int kind = 0; kind < KIND_COUNT; kind++) {
-      records[kind] = new RecordTable(expectedSizes[kind]);
-      versions[kind] = new LongTable(expectedSizes[kind]);
+      records[kind] = RecordTable.createStamped(expectedSizes[kind]);
     }
   }
 
   /** Returns rows that share all tables with these, apart from the records of evidence. */
   EvidenceRows copyWithoutValues() {
     EvidenceRows copy = new EvidenceRows(0, 0, 0);
-    System.arraycopy(versions, 0, copy.versions, 0, KIND_COUNT);
+    copy.records[KeyHash.EVIDENCE] = records[KeyHash.EVIDENCE].shareSlots();
     copy.records[KeyHash.FACT] = records[KeyHash.FACT];
     copy.records[KeyHash.FUNCTION] = records[KeyHash.FUNCTION];
     copy.deployments.putAll(deployments);
@@ -81,23 +81,30 @@ final class EvidenceRows {
   MemorySize getMemorySize() {
     MemorySize size = MemorySize.ofOffHeap(deadlines.getMemoryBytes());
     for (int kind = 0; kind < KIND_COUNT; kind++) {
-      size =
-          size.plus(records[kind].getMemorySize())
-              .plus(MemorySize.ofOffHeap(versions[kind].getMemoryBytes()));
+      size = size.plus(records[kind].getMemorySize());
     }
     return size;
   }
 
-  void put(long hash, RootRecord record, byte[] encoded) {
+  void put(long hash, RootRecord record) {
+    record.encode(hash, writer);
+    put(hash, record, writer.getArray(), writer.getLength());
+    writer.clear();
+  }
+
+  /** The first {@code length} bytes of {@code encoded} are the encoding of {@code record}. */
+  void put(long hash, RootRecord record, byte[] encoded, int length) {
+    int kind = KeyHash.getKind(hash);
+    boolean wasTombstone = tombstoneCounts[kind] > 0 && (records[kind].getStamp(hash) & 1) != 0;
     boolean isTombstone = record.isTombstone(hash);
-    if (KeyHash.getKind(hash) != KeyHash.EVIDENCE) {
+    if (kind != KeyHash.EVIDENCE) {
       newestDefinitionRevision = Math.max(newestDefinitionRevision, record.version());
     } else {
       evidenceChanges.recordChange(hash, record.version());
       systemRecords.indexRecord(record);
     }
-    records[KeyHash.getKind(hash)].put(hash, encoded);
-    if (KeyHash.getKind(hash) == KeyHash.FUNCTION) {
+    records[kind].put(hash, encoded, 0, length);
+    if (kind == KeyHash.FUNCTION) {
       putDeployment(hash, Deployment.decodeRow(record));
       return;
     }
@@ -106,9 +113,7 @@ final class EvidenceRows {
     } else if (deadlines.getSize() > 0) {
       deadlines.remove(hash);
     }
-    long stored = record.version() * 2 + (isTombstone ? 1 : 0);
-    long previous = versions[KeyHash.getKind(hash)].put(hash, stored);
-    tombstoneCounts[KeyHash.getKind(hash)] += (int) ((stored & 1) - (previous & 1));
+    tombstoneCounts[kind] += (isTombstone ? 1 : 0) - (wasTombstone ? 1 : 0);
     if (isTombstone) {
       tombstones.enqueue(record.version());
       tombstones.enqueue(hash);
@@ -149,8 +154,7 @@ final class EvidenceRows {
       long version = tombstones.dequeueLong();
       long hash = tombstones.dequeueLong();
       int kind = KeyHash.getKind(hash);
-      if (versions[kind].get(hash) == version * 2 + 1) {
-        versions[kind].remove(hash);
+      if (records[kind].getStamp(hash) == version * 2 + 1) {
         records[kind].remove(hash);
         tombstoneCounts[kind]--;
       }

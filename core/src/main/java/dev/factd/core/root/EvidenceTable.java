@@ -1,6 +1,5 @@
 package dev.factd.core.root;
 
-import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.MemorySize;
@@ -23,7 +22,6 @@ public final class EvidenceTable {
 
   private static final int PREFETCH_GROUP_SIZE = 64;
 
-  private final ByteWriter writer = new ByteWriter();
   private final AtomicLongArray recentChanges = new AtomicLongArray(RECENT_CHANGE_COUNT);
   private final AtomicLong changeCount = new AtomicLong();
   private final AtomicLong guardChangeCount = new AtomicLong();
@@ -86,7 +84,7 @@ public final class EvidenceTable {
       Deployment deployment = getDeployment(hash);
       return Math.max(deployment.getRevision(deployment.getEntryBucket(hash)), recoveryEpoch);
     }
-    long stored = rows.versions[KeyHash.getKind(hash)].get(hash);
+    long stored = rows.records[KeyHash.getKind(hash)].getStamp(hash);
     return (stored & 1) != 0 && stored >>> 1 <= droppedThrough ? 0 : stored >>> 1;
   }
 
@@ -124,7 +122,7 @@ public final class EvidenceTable {
 
   /** See {@link dev.factd.core.table.LongTable#prefetch}. */
   public void prefetchVersion(long hash) {
-    rows.versions[KeyHash.getKind(hash)].prefetch(hash);
+    rows.records[KeyHash.getKind(hash)].prefetchSlot(hash);
   }
 
   /**
@@ -141,19 +139,14 @@ public final class EvidenceTable {
 
   /** Starts to load the records of a few evidence keys. */
   public void prefetchRecords(LongList hashes) {
-    rows.records[KeyHash.EVIDENCE].prefetchAll(hashes);
-  }
-
-  /** Starts to load all that a change of a few evidence keys writes. */
-  void prefetchRows(LongList hashes) {
-    for (int index = 0; index < hashes.size(); index++) {
-      rows.versions[KeyHash.EVIDENCE].prefetch(hashes.getLong(index));
+    EvidenceRows current = rows;
+    if (!current.lacksValues) {
+      current.records[KeyHash.EVIDENCE].prefetchAll(hashes);
     }
-    prefetchRecords(hashes);
   }
 
   public boolean isTombstone(long hash) {
-    return (rows.versions[KeyHash.getKind(hash)].get(hash) & 1) != 0;
+    return (rows.records[KeyHash.getKind(hash)].getStamp(hash) & 1) != 0;
   }
 
   /**
@@ -199,7 +192,8 @@ public final class EvidenceTable {
   }
 
   public int getRowCount(int kind) {
-    return rows.records[kind].getSize();
+    EvidenceRows current = rows;
+    return current.lacksValues && kind == KeyHash.EVIDENCE ? 0 : current.records[kind].getSize();
   }
 
   /** Excludes tombstones. Runs on the node loop. */
@@ -238,11 +232,11 @@ public final class EvidenceTable {
 
   /** Replaces a row by one with the same version and value, which is no change. */
   void putUnchanged(long hash, RootRecord record) {
-    rows.put(hash, record, record.encode(writer));
+    rows.put(hash, record);
   }
 
   void put(long hash, RootRecord record) {
-    rows.put(hash, record, record.encode(writer));
+    rows.put(hash, record);
     recentChanges.setRelease((int) (changeCount.get() % RECENT_CHANGE_COUNT), hash);
     // A function has many entries, so its change voids the cached checks of closures.
     changeCount.setRelease(

@@ -1,6 +1,7 @@
 package dev.factd.core.root;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
@@ -29,6 +30,14 @@ public record RootRecord(
     long deletedRevision,
     long deadlineMillis,
     @Nullable ChangeTimes changeTimes) {
+  // A row has its stamp, these flags, the fields that they name, its key and its value.
+  private static final int IS_DELETED = 1;
+  private static final int HAS_VALUE_VERSION = 1 << 1;
+  private static final int HAS_WRITTEN_REVISION = 1 << 2;
+  private static final int HAS_DELETED_REVISION = 1 << 3;
+  private static final int HAS_DEADLINE = 1 << 4;
+  private static final int HAS_CHANGE_TIMES = 1 << 5;
+
   RootRecord(
       ByteString key,
       long version,
@@ -57,6 +66,33 @@ public record RootRecord(
 
   static RootRecord decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes, 0);
+    long version = reader.readLong() >>> 1;
+    int flags = reader.readInt();
+    long valueVersion = (flags & HAS_VALUE_VERSION) == 0 ? version : reader.readVarint();
+    long writtenRevision = (flags & HAS_WRITTEN_REVISION) == 0 ? version : reader.readVarint();
+    long deletedRevision = (flags & HAS_DELETED_REVISION) == 0 ? 0 : reader.readVarint();
+    long deadlineMillis = (flags & HAS_DEADLINE) == 0 ? 0 : reader.readVarint();
+    ChangeTimes times =
+        (flags & HAS_CHANGE_TIMES) == 0 ? null : ChangeTimes.decode(reader, version);
+    ByteString key = reader.readSlice();
+    ByteString value =
+        UnsafeByteOperations.unsafeWrap(
+            bytes, reader.getPosition(), bytes.length - reader.getPosition());
+    return new RootRecord(
+        key,
+        version,
+        valueVersion,
+        (flags & IS_DELETED) != 0,
+        value,
+        writtenRevision,
+        deletedRevision,
+        deadlineMillis,
+        times);
+  }
+
+  /** Reads a row of a snapshot of formats 1 to 3. */
+  static RootRecord decodeUnstamped(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes, 0);
     ByteString key = reader.readSlice();
     long version = reader.readVarint();
     long valueVersion = reader.readVarint();
@@ -71,8 +107,7 @@ public record RootRecord(
         value,
         writtenRevision == 0 ? version : writtenRevision,
         deletion >>> 1,
-        reader.hasRemaining() ? reader.readVarint() : 0,
-        reader.hasRemaining() ? ChangeTimes.decode(reader, version) : null);
+        0);
   }
 
   RootRecord withChangeTimes(@Nullable ChangeTimes times) {
@@ -88,24 +123,35 @@ public record RootRecord(
         times);
   }
 
-  byte[] encode(ByteWriter writer) {
-    writer
-        .writeBytes(key)
-        .writeVarint(version)
-        .writeVarint(valueVersion)
-        .writeVarint(deletedRevision << 1 | (isDeleted ? 1 : 0))
-        .writeBytes(value);
-    boolean hasLaterField = deadlineMillis != 0 || changeTimes != null;
-    if (writtenRevision != version || hasLaterField) {
-      writer.writeVarint(writtenRevision == version ? 0 : writtenRevision);
-    }
-    if (hasLaterField) {
-      writer.writeVarint(deadlineMillis);
-    }
+  /** Returns the version times 2, plus 1 for a tombstone. */
+  long getStamp(long hash) {
+    return version << 1 | (isTombstone(hash) ? 1 : 0);
+  }
+
+  void encode(long hash, ByteWriter writer) {
+    int flagsOffset = writer.writeLong(getStamp(hash)).skip(1);
+    int flags =
+        (isDeleted ? IS_DELETED : 0)
+            | writeField(writer, valueVersion, version, HAS_VALUE_VERSION)
+            | writeField(writer, writtenRevision, version, HAS_WRITTEN_REVISION)
+            | writeField(writer, deletedRevision, 0, HAS_DELETED_REVISION)
+            | writeField(writer, deadlineMillis, 0, HAS_DEADLINE);
     if (changeTimes != null) {
       changeTimes.encode(writer, version);
+      flags |= HAS_CHANGE_TIMES;
     }
-    return writer.takeBytes();
+    int valueOffset = writer.writeBytes(key).skip(value.size());
+    value.copyTo(writer.getArray(), valueOffset);
+    writer.getArray()[flagsOffset] = (byte) flags;
+  }
+
+  /** Returns {@code flag} if it has written the value. */
+  private static int writeField(ByteWriter writer, long value, long defaultValue, int flag) {
+    if (value == defaultValue) {
+      return 0;
+    }
+    writer.writeVarint(value);
+    return flag;
   }
 
   boolean hasValue(ByteString other) {

@@ -60,6 +60,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
             .setClockMs(state.table.getClockMillis())
             .setConfirmedRevision(state.confirmedRevision)
             .addAllTerms(state.termHistory.terms())
+            .setHasStampedRows(true)
             .setLayout(state.layout)
             .putAllHoldPolicies(state.holdPolicies)
             .build();
@@ -120,9 +121,13 @@ final class RootSnapshot implements StateMachine.Snapshot {
     for (int kind = 0; kind < EvidenceRows.KIND_COUNT; kind++) {
       RecordTable.readRecords(
           input,
-          keepsRows
-              ? (hash, bytes) -> rows.put(hash, RootRecord.decode(bytes), bytes)
-              : (_, _) -> {});
+          (hash, bytes) -> {
+            if (keepsRows && header.getHasStampedRows()) {
+              rows.put(hash, RootRecord.decode(bytes), bytes, bytes.length);
+            } else if (keepsRows) {
+              rows.put(hash, RootRecord.decodeUnstamped(bytes));
+            }
+          });
     }
     rows.sortTombstones();
     List<FeedEntry> unstableEntries = new ArrayList<>();

@@ -1,7 +1,9 @@
 package dev.factd.core.root;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.api.MessageDecoder;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
@@ -46,8 +48,11 @@ final class StagedWrites {
     }
     List<FlatChange> changes = new ArrayList<>();
     try {
-      List<Change> staged =
-          DECODER.decodeStored(ByteString.copyFrom(parts).newCodedInput()).getChangesList();
+      // The values then share one array, which also parses faster than a chain of parts.
+      CodedInputStream input =
+          UnsafeByteOperations.unsafeWrap(ByteString.copyFrom(parts).toByteArray()).newCodedInput();
+      input.enableAliasing(true);
+      List<Change> staged = DECODER.decodeStored(input).getChangesList();
       Requests.checkLimit("the number of changes", staged.size(), Limits.MAX_STAGED_CHANGE_COUNT);
       for (Change change : staged) {
         checkChange(change, request);

@@ -26,33 +26,50 @@ public final class LongTable {
 
   private static final int PARTITION_COUNT = 128;
   private static final int MAX_UNPARTITIONED_SIZE = 300_000;
-  private static final double MAX_LOAD_FACTOR = 0.75;
-  private static final double GROWTH_FACTOR = 1.5;
   private static final int MAX_UNPARTITIONED_SLOT_COUNT = 600_000;
   // Hashes that arrive in table order, as in a split or an import of a scan, fill one end of an
-  // array that is sized by their count. So a longer probe also grows it, down to the minimum load.
-  private static final int MAX_PROBE_LENGTH = 512;
+  // array that is sized by their count. So a long probe also grows it, down to the minimum load.
   private static final double MIN_LOAD_FACTOR = 1.0 / 64;
 
+  /** The words of a slot, and how densely slots are filled. */
+  private record Layout(
+      int wordCount,
+      double maxLoadFactor,
+      double growthFactor,
+      double initialSlack,
+      int maxProbeLength) {
+    static final Layout PLAIN = new Layout(2, 0.75, 1.5, 1.1, 512);
+    // Every node has a slot for every evidence record, so these trade some probes for memory.
+    static final Layout STAMPED = new Layout(3, 0.82, 1.25, 1.02, 1024);
+  }
+
   /**
-   * An array of longs. It is accessed by address, since the checks of a segment take more
+   * An array of slots. It is accessed by address, since the checks of a segment take more
    * instructions than a search, and so leave fewer cache misses in flight.
    */
   private static final class Partition {
     final MemorySegment memory;
     final long address;
+    final int wordCount;
+    final int slotCount;
     final int length;
 
-    Partition(MemorySegment memory) {
-      this.memory = memory;
+    // Off the heap, a table gets huge pages whatever the garbage collector.
+    Partition(int wordCount, double slotCount) {
+      this.wordCount = wordCount;
+      length = Math.toIntExact(wordCount * (long) slotCount);
+      memory = Arena.ofAuto().allocate((long) length * Long.BYTES, 2 * Long.BYTES);
       address = memory.address();
-      length = (int) (memory.byteSize() / Long.BYTES);
+      this.slotCount = (int) slotCount;
     }
   }
 
+  private final Layout layout;
+
   // Only a removal moves entries within an array, so only a removal takes the write lock.
   private final StampedLock removalLock = new StampedLock();
-  // Each has pairs of hash and value, with linear probing, and at least one empty slot. Growth
+  // Each has slots of hash, value and perhaps stamp, with linear probing, and at least one empty
+  // slot. Growth
   // replaces the array.
   private volatile Partition[] partitions;
   private int[] partitionSizes;
@@ -62,6 +79,12 @@ public final class LongTable {
   private volatile boolean isEmpty = true;
 
   public LongTable(int expectedSize) {
+    this(expectedSize, false);
+  }
+
+  /** With {@code hasStamps}, each hash has a second value, its <em>stamp</em>, which may be 0. */
+  LongTable(int expectedSize, boolean hasStamps) {
+    layout = hasStamps ? Layout.STAMPED : Layout.PLAIN;
     partitions = allocatePartitions(expectedSize);
     partitionSizes = new int[partitions.length];
     memoryBytes = sumMemoryBytes(partitions);
@@ -82,18 +105,27 @@ public final class LongTable {
 
   /** Returns 0 if {@code hash} is absent. */
   public long get(long hash) {
+    return getWord(hash, 1);
+  }
+
+  /** Returns 0 if {@code hash} is absent. Requires a table with stamps. */
+  long getStamp(long hash) {
+    return getWord(hash, 2);
+  }
+
+  private long getWord(long hash, int word) {
     if (isEmpty) {
       return 0;
     }
     long stamp = removalLock.tryOptimisticRead();
-    long value = find(hash);
-    return removalLock.validate(stamp) ? value : findWithLock(hash);
+    long value = find(hash, word);
+    return removalLock.validate(stamp) ? value : findWithLock(hash, word);
   }
 
-  private long findWithLock(long hash) {
+  private long findWithLock(long hash, int word) {
     long stamp = removalLock.readLock();
     try {
-      return find(hash);
+      return find(hash, word);
     } finally {
       removalLock.unlockRead(stamp);
     }
@@ -111,7 +143,7 @@ public final class LongTable {
     }
   }
 
-  private long find(long hash) {
+  private long find(long hash, int word) {
     Partition[] arrays = partitions;
     Partition array = arrays[getPartition(arrays, hash)];
     for (int index = getHome(arrays, array, hash); ; index = getNext(array, index)) {
@@ -120,28 +152,38 @@ public final class LongTable {
       if (stored == 0) {
         return 0;
       } else if (stored == hash) {
-        return read(array, index + 1);
+        return read(array, index + word);
       }
     }
   }
 
   /** Returns the previous value, or 0. */
   public long put(long hash, long value) {
+    return put(hash, value, 0);
+  }
+
+  /** A table without stamps ignores {@code stamp}. */
+  long put(long hash, long value, long stamp) {
     Partition[] arrays = partitions;
     int partition = getPartition(arrays, hash);
     Partition array = arrays[partition];
     int index = findSlot(arrays, array, hash);
     long previous = read(array, index) == 0 ? 0 : read(array, index + 1);
     write(array, index + 1, value);
+    if (array.wordCount > 2) {
+      write(array, index + 2, stamp);
+    }
     if (previous == 0) {
       if (isEmpty) {
         isEmpty = false;
       }
       write(array, index, hash);
       size++;
-      double loadFactor = ++partitionSizes[partition] / (array.length / 2.0);
-      int probeLength = getProbeLength(arrays, array, hash, index);
-      if (loadFactor > (probeLength > MAX_PROBE_LENGTH ? MIN_LOAD_FACTOR : MAX_LOAD_FACTOR)) {
+      boolean isProbeLong =
+          getDistance(array, getHome(arrays, array, hash), index)
+              > layout.maxProbeLength * array.wordCount;
+      if (++partitionSizes[partition]
+          > array.slotCount * (isProbeLong ? MIN_LOAD_FACTOR : layout.maxLoadFactor)) {
         grow(partition);
       }
     }
@@ -162,8 +204,7 @@ public final class LongTable {
     for (int index = getNext(array, gap); read(array, index) != 0; index = getNext(array, index)) {
       int home = getHome(arrays, array, read(array, index));
       if (getDistance(array, home, index) >= getDistance(array, gap, index)) {
-        write(array, gap, read(array, index));
-        write(array, gap + 1, read(array, index + 1));
+        copySlot(array, index, array, gap);
         gap = index;
       }
     }
@@ -193,8 +234,8 @@ public final class LongTable {
       Partition[] arrays, long firstTag, long endTag, LongList output) {
     Partition array = arrays[getPartition(arrays, firstTag << 32)];
     int index = getHome(arrays, array, firstTag << 32);
-    int homeCount = (getHome(arrays, array, (endTag - 1) << 32) - index) / 2 + 1;
-    for (int visited = 1; visited <= array.length / 2; visited++) {
+    int homeCount = (getHome(arrays, array, (endTag - 1) << 32) - index) / array.wordCount + 1;
+    for (int visited = 1; visited <= array.slotCount; visited++) {
       long hash = read(array, index);
       if (hash == 0 && visited >= homeCount) {
         return;
@@ -219,11 +260,14 @@ public final class LongTable {
   int getProbeLength(long hash) {
     Partition[] arrays = partitions;
     Partition array = arrays[getPartition(arrays, hash)];
-    return getProbeLength(arrays, array, hash, findSlot(arrays, array, hash));
+    return getDistance(array, getHome(arrays, array, hash), findSlot(arrays, array, hash))
+        / array.wordCount;
   }
 
-  private static int getProbeLength(Partition[] arrays, Partition array, long hash, int index) {
-    return getDistance(array, getHome(arrays, array, hash), index) / 2;
+  private static void copySlot(Partition source, int index, Partition target, int targetIndex) {
+    for (int word = 0; word < source.wordCount; word++) {
+      write(target, targetIndex + word, read(source, index + word));
+    }
   }
 
   private static int getDistance(Partition array, int fromIndex, int toIndex) {
@@ -234,27 +278,25 @@ public final class LongTable {
     Partition full = partitions[partition];
     Partition[] arrays;
     if (partitions.length == 1
-        && (size > MAX_UNPARTITIONED_SIZE || full.length / 2 > MAX_UNPARTITIONED_SLOT_COUNT)) {
+        && (size > MAX_UNPARTITIONED_SIZE || full.slotCount > MAX_UNPARTITIONED_SLOT_COUNT)) {
       int[] sizes = new int[PARTITION_COUNT];
       arrays = new Partition[PARTITION_COUNT];
       // Keys can be chosen to fall in one partition, so each is sized for what it receives.
-      for (int index = 0; index < full.length; index += 2) {
+      for (int index = 0; index < full.length; index += full.wordCount) {
         sizes[getPartition(arrays, read(full, index))] += read(full, index) == 0 ? 0 : 1;
       }
       Arrays.setAll(arrays, index -> allocatePartition(index, sizes[index]));
       partitionSizes = new int[arrays.length];
     } else {
       arrays = partitions.clone();
-      arrays[partition] = allocateSlots(full.length / 2.0 * GROWTH_FACTOR);
+      arrays[partition] = new Partition(full.wordCount, full.slotCount * layout.growthFactor);
       partitionSizes[partition] = 0;
     }
-    for (int index = 0; index < full.length; index += 2) {
+    for (int index = 0; index < full.length; index += full.wordCount) {
       long hash = read(full, index);
       if (hash != 0) {
         int target = getPartition(arrays, hash);
-        int slot = findSlot(arrays, arrays[target], hash);
-        write(arrays[target], slot, hash);
-        write(arrays[target], slot + 1, read(full, index + 1));
+        copySlot(full, index, arrays[target], findSlot(arrays, arrays[target], hash));
         partitionSizes[target]++;
       }
     }
@@ -262,15 +304,17 @@ public final class LongTable {
     memoryBytes = sumMemoryBytes(arrays);
   }
 
-  private static Partition[] allocatePartitions(int expectedSize) {
+  private Partition[] allocatePartitions(int expectedSize) {
     Partition[] arrays = new Partition[expectedSize > MAX_UNPARTITIONED_SIZE ? PARTITION_COUNT : 1];
     Arrays.setAll(arrays, index -> allocatePartition(index, expectedSize / arrays.length));
     return arrays;
   }
 
-  private static Partition allocatePartition(int partition, int expectedSize) {
-    double staggering = Math.pow(GROWTH_FACTOR, (double) partition / PARTITION_COUNT);
-    return allocateSlots(1.1 * staggering * expectedSize / MAX_LOAD_FACTOR + 8);
+  private Partition allocatePartition(int partition, int expectedSize) {
+    double staggering = Math.pow(layout.growthFactor, (double) partition / PARTITION_COUNT);
+    return new Partition(
+        layout.wordCount,
+        layout.initialSlack * staggering * expectedSize / layout.maxLoadFactor + 8);
   }
 
   private static int findSlot(Partition[] arrays, Partition array, long hash) {
@@ -287,16 +331,11 @@ public final class LongTable {
 
   private static int getHome(Partition[] arrays, Partition array, long hash) {
     long position = ((hash >>> 32) * arrays.length) & (TAG_LIMIT - 1);
-    return (int) ((position * (array.length >>> 1)) >>> 32) << 1;
+    return (int) ((position * array.slotCount) >>> 32) * array.wordCount;
   }
 
   private static int getNext(Partition array, int index) {
-    return index + 2 == array.length ? 0 : index + 2;
-  }
-
-  // Off the heap, a table gets huge pages whatever the garbage collector.
-  private static Partition allocateSlots(double count) {
-    return new Partition(Arena.ofAuto().allocate(2L * Long.BYTES * (long) count, 2 * Long.BYTES));
+    return index + array.wordCount == array.length ? 0 : index + array.wordCount;
   }
 
   private static long read(Partition array, int index) {

@@ -180,32 +180,20 @@ final class RecordHeap {
     return handle & ((1L << LENGTH_SHIFT) - 1);
   }
 
-  private static int getLength(long handle) {
+  static int getLength(long handle) {
     return (int) (handle >>> LENGTH_SHIFT);
   }
 
   /** The caller must not modify the result. */
-  byte[] load(long handle) {
-    if (handle < 0) {
-      return largeArrays[(int) handle];
-    }
-    byte[] bytes = new byte[getLength(handle)];
-    MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, getAddress(handle), bytes, 0, bytes.length);
-    Reference.reachabilityFence(this);
-    return bytes;
+  byte[] getLargeArray(long handle) {
+    return largeArrays[(int) handle];
   }
 
-  /** Returns the array's length, and copies it if it fits into {@code destination}. */
-  int load(long handle, byte[] destination) {
-    if (handle < 0) {
-      return Integer.MAX_VALUE;
-    }
-    int length = getLength(handle);
-    if (length <= destination.length) {
-      MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, getAddress(handle), destination, 0, length);
-    }
+  /** Copies the content of a cell to {@code offset} of {@code destination}. */
+  void copyCell(long handle, byte[] destination, int offset) {
+    MemorySegment.copy(
+        ALL, ValueLayout.JAVA_BYTE, getAddress(handle), destination, offset, getLength(handle));
     Reference.reachabilityFence(this);
-    return length;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.factd.core.table;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.DataInputStream;
@@ -11,9 +12,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,12 +22,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A map from key hashes to non-empty byte arrays, with one writer thread and concurrent readers.
+ *
+ * <p>In a <em>stamped</em> table, each record starts with a long, its stamp, and has at least one
+ * more byte. The stamp is in the slot, so {@link #getStamp} costs one cache miss.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 public final class RecordTable {
   private static final int COMPACTION_PAGE_SIZE = 1024;
 
   private final LongTable handles;
+  private final int stampBytes;
   private final RecordHeap heap = new RecordHeap();
 
   // Held while a record is freed or overwritten, which invalidates reads that may have seen its
@@ -43,7 +47,26 @@ public final class RecordTable {
   }
 
   public RecordTable(int expectedSize) {
-    handles = new LongTable(expectedSize);
+    this(new LongTable(expectedSize), 0);
+  }
+
+  private RecordTable(LongTable handles, int stampBytes) {
+    this.handles = handles;
+    this.stampBytes = stampBytes;
+  }
+
+  public static RecordTable createStamped(int expectedSize) {
+    return new RecordTable(new LongTable(expectedSize, true), Long.BYTES);
+  }
+
+  /** Returns a table that keeps no record reachable. Nothing may read or change a record of it. */
+  public RecordTable shareSlots() {
+    return new RecordTable(handles, stampBytes);
+  }
+
+  /** Returns 0 if {@code hash} is absent. Requires a stamped table. */
+  public long getStamp(long hash) {
+    return handles.getStamp(hash);
   }
 
   public int getSize() {
@@ -86,8 +109,9 @@ public final class RecordTable {
       page.removeIf((long hash) -> !heap.needsRelocation(handles.get(hash)));
       prefetchAll(page);
       for (int index = 0; index < page.size(); index++) {
-        byte[] record = heap.load(handles.get(page.getLong(index)));
-        free(handles.put(page.getLong(index), heap.store(record, 0, record.length)));
+        byte[] record = Objects.requireNonNull(load(page.getLong(index)));
+        replaceRecord(
+            page.getLong(index), handles.get(page.getLong(index)), record, 0, record.length);
       }
       if (compactionCursor == 0) {
         return;
@@ -135,7 +159,13 @@ public final class RecordTable {
   private int load(long hash, byte[] destination) {
     Object pin = NativeMemory.pinMemory();
     long handle = handles.get(hash);
-    int length = handle == 0 ? 0 : heap.load(handle, destination);
+    int length =
+        handle == 0
+            ? 0
+            : handle < 0 ? Integer.MAX_VALUE : stampBytes + RecordHeap.getLength(handle);
+    if (handle > 0 && length <= destination.length) {
+      copyRecord(hash, handle, destination);
+    }
     Reference.reachabilityFence(pin);
     return length;
   }
@@ -175,9 +205,20 @@ public final class RecordTable {
   private byte @Nullable [] load(long hash) {
     Object pin = NativeMemory.pinMemory();
     long handle = handles.get(hash);
-    byte[] record = handle == 0 ? null : heap.load(handle);
+    byte[] record = handle < 0 ? heap.getLargeArray(handle) : null;
+    if (handle > 0) {
+      record = new byte[stampBytes + RecordHeap.getLength(handle)];
+      copyRecord(hash, handle, record);
+    }
     Reference.reachabilityFence(pin);
     return record;
+  }
+
+  private void copyRecord(long hash, long handle, byte[] destination) {
+    if (stampBytes > 0) {
+      ByteWriter.LONGS.set(destination, 0, handles.getStamp(hash));
+    }
+    heap.copyCell(handle, destination, stampBytes);
   }
 
   public void put(long hash, byte[] record) {
@@ -187,21 +228,42 @@ public final class RecordTable {
   public void put(long hash, byte[] source, int offset, int length) {
     preserveOriginal(hash);
     long handle = handles.get(hash);
-    if (heap.shouldReuseCell(handle, length)) {
-      long stamp = freeLock.writeLock();
-      long newHandle = heap.overwrite(handle, source, offset, length);
-      if (newHandle != handle) {
-        handles.put(hash, newHandle);
+    if (length <= RecordHeap.MAX_CELL_BYTES && heap.shouldReuseCell(handle, length - stampBytes)) {
+      long lockStamp = freeLock.writeLock();
+      long newHandle = heap.overwrite(handle, source, offset + stampBytes, length - stampBytes);
+      if (newHandle != handle || stampBytes > 0) {
+        handles.put(hash, newHandle, readStamp(source, offset));
       }
-      freeLock.unlockWrite(stamp);
+      freeLock.unlockWrite(lockStamp);
     } else {
-      free(handles.put(hash, heap.store(source, offset, length)));
+      replaceRecord(hash, handle, source, offset, length);
+    }
+  }
+
+  private long readStamp(byte[] source, int offset) {
+    return stampBytes == 0 ? 0 : ByteReader.readLongAt(source, offset);
+  }
+
+  /** Stores a record in new memory. {@code handle} is that of the previous one, or 0. */
+  private void replaceRecord(long hash, long handle, byte[] source, int offset, int length) {
+    // A large array keeps its stamp, so that a read need not copy it.
+    int skippedBytes = length > RecordHeap.MAX_CELL_BYTES ? 0 : stampBytes;
+    long newHandle = heap.store(source, offset + skippedBytes, length - skippedBytes);
+    long lockStamp = handle == 0 ? 0 : freeLock.writeLock();
+    handles.put(hash, newHandle, readStamp(source, offset));
+    if (handle != 0) {
+      heap.free(handle);
+      freeLock.unlockWrite(lockStamp);
     }
   }
 
   public void remove(long hash) {
     preserveOriginal(hash);
-    free(handles.remove(hash));
+    if (contains(hash)) {
+      long lockStamp = freeLock.writeLock();
+      heap.free(handles.remove(hash));
+      freeLock.unlockWrite(lockStamp);
+    }
   }
 
   /** Adds the hashes with this {@link KeyHash#getTag tag} to {@code output}. */
@@ -221,26 +283,19 @@ public final class RecordTable {
     return hashes;
   }
 
-  private void free(long handle) {
-    if (handle != 0) {
-      long stamp = freeLock.writeLock();
-      heap.free(handle);
-      freeLock.unlockWrite(stamp);
-    }
-  }
-
   private void preserveOriginal(long hash) {
     if (openSnapshots.isEmpty()) {
       return;
     }
     for (Snapshot snapshot : openSnapshots) {
-      if (hash >>> 32 >= snapshot.writtenCursor && !snapshot.changedHashes.contains(hash)) {
+      if (hash >>> 32 >= snapshot.writtenCursor
+          && snapshot.changedHashes.get(HashCommon.mix(hash)) == 0) {
         byte[] record = load(hash);
         if (record != null) {
           snapshot.originals.add(Map.entry(hash, record));
         }
         // After the original, which the snapshot's thread then finds if it skips the record.
-        snapshot.changedHashes.add(hash);
+        snapshot.changedHashes.put(HashCommon.mix(hash), 1);
         snapshot.retainedBytes.addAndGet(
             Snapshot.CHANGE_OVERHEAD_BYTES + (record == null ? 0L : record.length));
       }
@@ -274,7 +329,8 @@ public final class RecordTable {
 
     private final AtomicLong retainedBytes = new AtomicLong();
     // The hashes that changed before they were written, and their unwritten original records.
-    private final Set<Long> changedHashes = ConcurrentHashMap.newKeySet();
+    // The hashes are mixed again, because most have high tags.
+    private final LongTable changedHashes = new LongTable(0);
     private final Queue<Map.Entry<Long, byte[]>> originals = new ConcurrentLinkedQueue<>();
     // The tags below it have been written.
     private volatile long writtenCursor;
@@ -306,7 +362,7 @@ public final class RecordTable {
           long hash = page.getLong(index);
           int length = read(hash, cell);
           byte[] largeRecord = length > cell.length ? get(hash) : null;
-          if (length == 0 || changedHashes.contains(hash)) {
+          if (length == 0 || changedHashes.get(HashCommon.mix(hash)) != 0) {
             continue;
           }
           if (largeRecord != null) {

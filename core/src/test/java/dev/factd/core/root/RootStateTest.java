@@ -136,6 +136,21 @@ class RootStateTest {
   }
 
   @Test
+  void recordWithAValueOf32BytesTakesAbout80Bytes() {
+    EvidenceTable table = new EvidenceTable();
+    ByteString value = ByteString.copyFrom(new byte[32]);
+    int recordCount = 1_000_000;
+    for (int index = 0; index < recordCount; index++) {
+      String key = "item/" + (10_000_000 + index);
+      table.put(
+          KeyHash.of(KeyHash.EVIDENCE, key),
+          new RootRecord(ByteString.copyFromUtf8(key), 7, 7, false, value));
+    }
+
+    assertThat(table.getMemorySize().getTotalBytes() / (double) recordCount).isLessThan(82);
+  }
+
+  @Test
   void tombstonesFromASnapshotAreFreedInVersionOrder() throws IOException {
     RootState state = new RootState(new EvidenceTable());
     for (int revision = 1; revision <= 100; revision++) {

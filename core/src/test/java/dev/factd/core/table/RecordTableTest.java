@@ -25,19 +25,28 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordTableTest {
+  private int minLength = 1;
+
+  private RecordTable createTable(boolean isStamped) {
+    minLength = isStamped ? Long.BYTES + 1 : 1;
+    return isStamped ? RecordTable.createStamped(0) : new RecordTable(0);
+  }
+
   private static long getHash(int index) {
     return KeyHash.of(KeyHash.FACT, "fact/" + index);
   }
 
-  private static byte[] createRecord(Random random) {
-    byte[] record = new byte[1 + random.nextInt(random.nextInt(50) == 0 ? 20_000 : 400)];
+  private byte[] createRecord(Random random) {
+    byte[] record = new byte[minLength + random.nextInt(random.nextInt(50) == 0 ? 20_000 : 400)];
     Arrays.fill(record, (byte) record.length);
     return record;
   }
 
-  private static void mutate(RecordTable table, Map<Long, byte[]> model, Random random, int count) {
+  private void mutate(RecordTable table, Map<Long, byte[]> model, Random random, int count) {
     for (int step = 0; step < count; step++) {
       long hash = getHash(random.nextInt(700));
       if (random.nextInt(3) == 0) {
@@ -51,9 +60,9 @@ class RecordTableTest {
     }
   }
 
-  @Property(tries = 50, seed = "1")
-  void behavesLikeAMap(@ForAll long seed) {
-    RecordTable table = new RecordTable(0);
+  @Property(tries = 100, seed = "1")
+  void behavesLikeAMap(@ForAll long seed, @ForAll boolean isStamped) {
+    RecordTable table = createTable(isStamped);
     Map<Long, byte[]> model = new HashMap<>();
     mutate(table, model, new Random(seed), 5000);
 
@@ -133,9 +142,10 @@ class RecordTableTest {
   }
 
   @Property(tries = 20, seed = "2")
-  void snapshotIgnoresLaterChanges(@ForAll long seed) throws IOException {
+  void snapshotIgnoresLaterChanges(@ForAll long seed, @ForAll boolean isStamped)
+      throws IOException {
     Random random = new Random(seed);
-    RecordTable table = new RecordTable(0);
+    RecordTable table = createTable(isStamped);
     Map<Long, byte[]> expected = new HashMap<>();
     mutate(table, expected, random, 500);
     RecordTable.Snapshot snapshot = table.captureSnapshot();
@@ -193,11 +203,12 @@ class RecordTableTest {
     return restored;
   }
 
-  @Test
-  void concurrentReaderSeesOnlyWholeRecords() {
-    RecordTable table = new RecordTable(0);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void concurrentReaderSeesOnlyWholeRecords(boolean isStamped) {
+    RecordTable table = createTable(isStamped);
     long stableHash = getHash(-1);
-    table.put(stableHash, new byte[] {1});
+    table.put(stableHash, new byte[minLength]);
     AtomicBoolean isDone = new AtomicBoolean();
     CompletableFuture<Integer> wrongCount =
         CompletableFuture.supplyAsync(
