@@ -72,11 +72,7 @@ public final class BenchmarkNode implements StateMachine {
     transport.setGroupThreads(loops.getShardThreads());
     RaftHost host =
         new RaftHost(
-            Path.of(args[1]),
-            transport,
-            RaftSettings.createDefault(),
-            ReplicaLoopAdapter::new,
-            FatalErrors::haltProcess);
+            Path.of(args[1]), transport, RaftSettings.createDefault(), FatalErrors::haltProcess);
     transport.addPeerListener(
         new PeerListener() {
           @Override

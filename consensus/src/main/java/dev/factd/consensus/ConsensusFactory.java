@@ -1,8 +1,8 @@
 package dev.factd.consensus;
 
+import dev.factd.consensus.replica.ReplicaLoop;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 
 /** Opens the replicas of one node. */
 public interface ConsensusFactory {
@@ -14,14 +14,14 @@ public interface ConsensusFactory {
    *     not among them waits until a leader adds it. They must be at least as new as those that
    *     allowed this node to delete an earlier replica of the group.
    * @param preferredLeader the node that campaigns first when the group has no leader
-   * @param executor runs the calls to {@code stateMachine}, one at a time and in order
+   * @param loop runs the replica, and its calls to {@code stateMachine}
    */
   ConsensusGroup openGroup(
       int groupId,
       CommittedMembers knownMembers,
       int preferredLeader,
       StateMachine stateMachine,
-      Executor executor);
+      ReplicaLoop loop);
 
   /** Deletes, without blocking, any files of a replica that this run of the node has not opened. */
   void deleteGroup(int groupId);

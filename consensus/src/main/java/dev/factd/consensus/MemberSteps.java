@@ -35,9 +35,8 @@ public final class MemberSteps {
                 Comparator.comparing((Integer id) -> id == leaderId)
                     .thenComparing(isCaughtUp::test));
     if (leaving.isPresent()) {
-      // No node is both a learner and an outgoing voter, so a demoted voter becomes a learner in
-      // the next step.
-      return new Members(subtract(voters, List.of(leaving.get())), learners);
+      List<Integer> nextVoters = subtract(voters, List.of(leaving.get()));
+      return new Members(nextVoters, subtract(concat(target.learners(), joining), nextVoters));
     }
     List<Integer> promoted = joining.stream().filter(isCaughtUp::test).limit(1).toList();
     return new Members(concat(voters, promoted), subtract(learners, promoted));

@@ -5,7 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.concurrent.Executor;
 
-/** Consumes a replicated log. Methods run on the group's executor unless they say otherwise. */
+/** Consumes a replicated log. Methods run on the group's loop unless they say otherwise. */
 public interface StateMachine {
   /** Applies a committed entry. Indexes increase, with gaps. Nobody modifies {@code payload}. */
   void applyEntry(long logIndex, long term, byte[] payload);
@@ -52,10 +52,10 @@ public interface StateMachine {
   /**
    * Decodes a snapshot on a background thread, without touching the live state.
    *
-   * @param releaser runs a task on the group's executor, after all earlier calls, and waits for it.
-   *     The task may free the live state, so that the node needs no memory for two copies: no entry
-   *     is applied and no snapshot is captured until the result has run.
-   * @return the action that replaces the live state; it runs on the group's executor
+   * @param releaser runs a task on the group's loop, after all earlier calls, and waits for it. The
+   *     task may free the live state, so that the node needs no memory for two copies: no entry is
+   *     applied and no snapshot is captured until the result has run.
+   * @return the action that replaces the live state; it runs on the group's loop
    */
   Runnable readSnapshot(InputStream input, Executor releaser) throws IOException;
 

@@ -14,10 +14,11 @@ class MemberStepsTest {
     "the source stays during the copy,           012/3,   013/,   12,   012/3",
     "a learner that has caught up is promoted,   012/3,   013/,   123,  0123/",
     "the source then leaves,                     0123/,   013/,   123,  013/",
-    "a demotion waits for no copy,               012/3,   023/1,  2,    02/3",
+    "a demotion waits for no copy,               012/3,   023/1,  2,    02/13",
+    "a demoted voter is a learner at once,       012/,    01/2,   1,    01/2",
     "a promotion waits for no copy,              01/23,   0123/,  13,   013/2",
     "a demotion keeps the quorum of the target,  0123/4,  0124/3, 12,   0123/4",
-    "a lagging voter leaves first,               0123/,   03/2,   13,   013/",
+    "a lagging voter leaves first,               0123/,   03/2,   13,   013/2",
     "the leader leaves last,                     0123/,   23/,    123,  023/"
   })
   void choosesNextStep(

@@ -3,14 +3,11 @@ package dev.factd.raft;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.consensus.ConsensusGroup;
-import dev.factd.consensus.LogPosition;
-import dev.factd.consensus.Members;
 import dev.factd.consensus.StateMachine;
-import dev.factd.consensus.rejoin.Membership;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.rejoin.RecoveryOverride;
-import dev.factd.consensus.rejoin.ReplicaState;
+import dev.factd.consensus.replica.OpenOptions;
 import dev.factd.consensus.replica.ReplicaLoop;
 import dev.factd.raft.storage.GroupStorage;
 import dev.factd.transport.PeerTransport;
@@ -20,16 +17,13 @@ import java.net.ProtocolException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,18 +34,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftHost implements ConsensusFactory, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftHost.class);
-  private static final ReplicaState EMPTY_STATE =
-      new ReplicaState(
-          0,
-          false,
-          LogPosition.EMPTY,
-          new Membership(new Members(List.of(), List.of()), List.of()),
-          Set.of());
 
   final PeerMonitor peers;
 
   private final HostContext context;
-  private final Function<Executor, ReplicaLoop> loopAdapter;
   private final Path dataDirectory;
   private final RecoveryOverride startOverride;
   private final Consumer<Throwable> fatalErrorHandler;
@@ -60,29 +46,25 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
   private volatile IntPredicate isNodeIgnored = _ -> false;
 
   // Guarded by this.
-  private final Set<Integer> newGroupIds = new HashSet<>();
-  private final Set<Integer> neverOpenedGroupIds = new HashSet<>();
+  private final OpenOptions openOptions;
   private final Set<Integer> refoundableGroupIds = new HashSet<>();
-  private final Map<Integer, RecoveryOverride> nextOverrides = new HashMap<>();
   private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
   private boolean isClosed;
 
   /**
    * Starts to handle its channel of {@code transport}.
    *
-   * @param loopAdapter returns the loop behind an executor that {@link #openGroup} gets
    * @param fatalErrorHandler gets a disk error, on any thread; the replica has then stopped
    */
   public RaftHost(
       Path dataDirectory,
       PeerTransport transport,
       RaftSettings settings,
-      Function<Executor, ReplicaLoop> loopAdapter,
       Consumer<Throwable> fatalErrorHandler) {
     this.dataDirectory = dataDirectory;
     startOverride = settings.override();
     this.fatalErrorHandler = fatalErrorHandler;
-    this.loopAdapter = loopAdapter;
+    openOptions = new OpenOptions(startOverride);
     context =
         new HostContext(
             dataDirectory,
@@ -104,19 +86,11 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
       CommittedMembers knownMembers,
       int preferredLeader,
       StateMachine stateMachine,
-      Executor executor) {
+      ReplicaLoop loop) {
     HostedGroup previous = groups.get(groupId);
     if (isClosed || (previous != null && !previous.isStopped())) {
       throw new IllegalStateException(
           "cannot open group " + groupId + (isClosed ? " after close" : " twice"));
-    }
-    // The operator's overrides concern the files at the start, not a replica that moves here later.
-    boolean isNewReplica = previous != null || newGroupIds.contains(groupId);
-    RecoveryOverride defaultOverride = isNewReplica ? RecoveryOverride.NONE : startOverride;
-    RecoveryOverride override = nextOverrides.remove(groupId);
-    if (groupId == 0 && listStoredGroupIds().stream().anyMatch(id -> id != 0)) {
-      // Only an epoch of the root group makes the dependents of a shard's lost facts stale.
-      override = defaultOverride.requireEpoch();
     }
     GroupDefinition definition =
         new GroupDefinition(
@@ -124,15 +98,11 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
             knownMembers,
             preferredLeader,
             stateMachine,
-            neverOpenedGroupIds.remove(groupId),
+            openOptions.takeNewGroupMark(groupId),
             refoundableGroupIds.remove(groupId));
     HostedGroup group =
-        new HostedGroup(
-            context,
-            definition,
-            loopAdapter.apply(executor),
-            previous == null ? deletion : previous.stop());
-    group.start(override == null ? defaultOverride : override, peers);
+        new HostedGroup(context, definition, loop, previous == null ? deletion : previous.stop());
+    group.start(openOptions.takeOverride(groupId, this::listStoredGroupIds), peers);
     groups.put(groupId, group);
     return group.getConsensusGroup();
   }
@@ -156,7 +126,7 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
   }
 
   private void queueRemoval(int groupId, boolean shouldKeepCopy) {
-    newGroupIds.add(groupId);
+    openOptions.recordDeletion(groupId);
     deletion =
         deletion.thenRunAsync(
             () -> removeFiles(groupId, shouldKeepCopy), context.threads.background);
@@ -164,8 +134,7 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
 
   @Override
   public synchronized void markNewGroup(int groupId) {
-    newGroupIds.add(groupId);
-    neverOpenedGroupIds.add(groupId);
+    openOptions.markNewGroup(groupId);
     ignoreDamagedCopies(groupId);
   }
 
@@ -186,7 +155,7 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
   @Override
   public synchronized void forceMembersAtOpen(int groupId, Set<Integer> survivorIds) {
     long clockMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-    nextOverrides.put(groupId, new RecoveryOverride(false, survivorIds, clockMicros));
+    openOptions.setNextOverride(groupId, new RecoveryOverride(false, survivorIds, clockMicros));
   }
 
   private void removeFiles(int groupId, boolean shouldKeepCopy) {
@@ -256,10 +225,7 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
         && quarantinedGroupIds.contains(groupId)) {
       // The group's log may have kept a move that the recovered layout lacks. Its restarted voters
       // then wait for this node, which counts as a voter that has lost its disk.
-      new GroupNetwork(groupId, context)
-          .sendReply(
-              senderId,
-              new PositionReply(query.id(), EMPTY_STATE, true, false, false, false, Set.of()));
+      new GroupNetwork(groupId, context).sendReply(senderId, PositionReply.createEmpty(query.id()));
     }
   }
 }

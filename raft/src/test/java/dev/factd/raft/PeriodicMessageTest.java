@@ -34,7 +34,7 @@ class PeriodicMessageTest {
             CommittedMembers.createFounding(new Members(List.of(0, 2), List.of())),
             0,
             new RecordingStateMachine(0),
-            node.executor);
+            node.loop);
       }
 
       assertThat(measureDuration(cluster, frame -> frame.message() instanceof PositionQuery))

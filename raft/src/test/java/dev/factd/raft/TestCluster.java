@@ -151,7 +151,7 @@ final class TestCluster implements AutoCloseable {
             new CommittedMembers(knownMembers, knownPosition),
             preferredLeader,
             state,
-            node.executor);
+            node.loop);
     nodes.put(nodeId, new Running(node, group, state));
   }
 

@@ -11,7 +11,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +22,7 @@ final class TestNode {
       new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
   final PeerTransport transport;
   final RaftHost consensus;
+  final ExecutorLoop loop;
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Set<Integer> allNodeIds;
@@ -43,13 +43,8 @@ final class TestNode {
     transport =
         new PeerTransport(
             new TransportConfig(nodeId, clusterId, bindAddress, address, null), loops.next());
-    consensus =
-        new RaftHost(
-            dataDirectory,
-            transport,
-            settings,
-            target -> new ExecutorLoop((ScheduledExecutorService) target, errorHandler),
-            errorHandler);
+    loop = new ExecutorLoop(executor, errorHandler);
+    consensus = new RaftHost(dataDirectory, transport, settings, errorHandler);
     transport.start();
     transport.setPeerAddresses(addresses);
   }

@@ -32,7 +32,6 @@ import dev.factd.server.runtime.IncarnationFile;
 import dev.factd.server.runtime.LayoutFile;
 import dev.factd.server.runtime.NonBlockingLogStream;
 import dev.factd.server.runtime.RecoveryMarker;
-import dev.factd.server.runtime.ReplicaLoopAdapter;
 import dev.factd.server.runtime.ServerEnvironment;
 import dev.factd.server.security.Authorizer;
 import dev.factd.server.security.NodeCredentials;
@@ -276,8 +275,7 @@ final class Server {
 
   private RaftHost createConsensus(Path dataDirectory, PeerTransport transport) {
     RaftSettings settings = createRaftSettings(dataDirectory, transport);
-    return new RaftHost(
-        dataDirectory, transport, settings, ReplicaLoopAdapter::new, FatalErrors::haltProcess);
+    return new RaftHost(dataDirectory, transport, settings, FatalErrors::haltProcess);
   }
 
   private RaftSettings createRaftSettings(Path dataDirectory, PeerTransport transport) {

@@ -3,7 +3,6 @@ package dev.factd.simulation;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
-import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.DefineRequest;
@@ -51,6 +50,7 @@ final class RecoveryPhase {
   private final int shardCount;
   private boolean isForced;
   private boolean usesTrustCommand;
+  private long commandClockMicros;
   private boolean hasLayoutChanged;
   private int damagedDiskCount;
   private List<Integer> acceptedLossShards = List.of();
@@ -217,7 +217,7 @@ final class RecoveryPhase {
         .anyMatch(
             replica ->
                 replica.getGroupId() != SimulatedConsensus.ROOT_GROUP_ID
-                    && RecoveryEpoch.isBetween(0, replica.getLastPosition().term()));
+                    && replica.getLastPosition().term() >= commandClockMicros);
   }
 
   private boolean becomesReady() {
@@ -354,6 +354,7 @@ final class RecoveryPhase {
   }
 
   private boolean runTrustCommand() {
+    commandClockMicros = consensus.beginLossOfEntries();
     boolean mustServe = !hasLayoutChanged && scheduler.drawBoolean(0.5);
     boolean hasEpoch = new TrustCommand(cluster, transport, survivorIds).run(mustServe);
     checker.recordLateEpoch();

@@ -1,6 +1,7 @@
 package dev.factd.consensus.rejoin;
 
 import dev.factd.consensus.Members;
+import dev.factd.consensus.Quorum;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,8 +26,7 @@ public record Membership(Members members, List<Integer> previousVoters) {
 
   /** Returns whether the voters that meet {@code condition} suffice for a decision. */
   public boolean hasMajority(IntPredicate condition) {
-    return listVoterSets().stream()
-        .allMatch(voters -> voters.stream().filter(condition::test).count() > voters.size() / 2);
+    return listVoterSets().stream().allMatch(voters -> Quorum.hasMajority(voters, condition));
   }
 
   public Set<Integer> listAllVoters() {

@@ -1,5 +1,8 @@
 package dev.factd.consensus.rejoin;
 
+import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.Members;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -18,4 +21,11 @@ public record PositionReply(
     boolean isRestored,
     boolean isLogOlder,
     boolean awaitsAdmission,
-    Set<Integer> fencedNodes) {}
+    Set<Integer> fencedNodes) {
+  /** Returns the reply of a node that has set its replica aside, and counts as a lost disk. */
+  public static PositionReply createEmpty(long queryId) {
+    Membership membership = new Membership(new Members(List.of(), List.of()), List.of());
+    ReplicaState state = new ReplicaState(0, false, LogPosition.EMPTY, membership, Set.of());
+    return new PositionReply(queryId, state, true, false, false, false, Set.of());
+  }
+}

@@ -7,7 +7,9 @@ public interface ReplicaLoop extends Executor {
   /** Runs {@code task} after the tasks that are ready, and never within this call. */
   void executeAtIterationEnd(Runnable task);
 
+  /** Runs {@code task} after at least {@code delayNanos}. */
   void schedule(long delayNanos, Runnable task);
 
+  /** Returns the node's monotonic time. */
   long getNanoTime();
 }

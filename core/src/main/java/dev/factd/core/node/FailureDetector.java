@@ -45,8 +45,11 @@ final class FailureDetector {
   /** The nodes whose last heartbeat had is_serving. */
   private final Set<Integer> servingNodeIds = new HashSet<>();
 
+  private long lastTickNanos;
+
   FailureDetector(EventLoop loop, LeaderDirectory directory, long deadNodeTimeoutMillis) {
     this.loop = loop;
+    lastTickNanos = loop.getNanoTime();
     this.directory = directory;
     this.deadNodeTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(deadNodeTimeoutMillis);
   }
@@ -86,9 +89,23 @@ final class FailureDetector {
     return Math.min(UNREACHABLE_NANOS, deadNodeTimeoutNanos / 2);
   }
 
-  /** Restarts all timeouts. Silence proves nothing while this node is on the minority side. */
-  void resetTimeouts() {
-    silenceStartNanos.clear();
+  /**
+   * Silence proves nothing while this node is on the minority side, so that time does not count.
+   * Earlier silence does, or the short barrier timeouts of an overload would prevent every
+   * demotion.
+   */
+  void tick(boolean isBarrierHealthy) {
+    long nowNanos = loop.getNanoTime();
+    long elapsedNanos = nowNanos - lastTickNanos;
+    lastTickNanos = nowNanos;
+    if (isBarrierHealthy) {
+      return;
+    }
+    // Running nodes get the time for a heartbeat once the barrier works again.
+    long maxSilenceNanos = Math.max(0, getUnreachableTimeoutNanos() - UNRESPONSIVE_NANOS);
+    silenceStartNanos.replaceAll(
+        (_, startNanos) ->
+            nowNanos - Math.clamp(nowNanos - startNanos - elapsedNanos, 0, maxSilenceNanos));
     servingNodeIds.clear();
     runs.clear();
   }

@@ -97,7 +97,6 @@ final class LayoutController {
     startedNodeIds.addAll(directory.listLiveNodeIds());
     startedNodeIds.addAll(root.getMembers().voters());
     if (!mayPropose()) {
-      addMissingLearners();
       return;
     }
     ClusterLayout layout = root.getLayout();
@@ -160,20 +159,6 @@ final class LayoutController {
             Layouts.listNodeIds(layout), id -> directory.getHeartbeat(id).getTakeoverReportsList()),
         demotions,
         shard -> directory.getLeadership(LeaderDirectory.getGroupId(shard)) != null);
-  }
-
-  /**
-   * A voter is no member between its removal and its return as a learner. A barrier may need that
-   * node, which answers none until it gets the log, so this step cannot wait for a barrier.
-   */
-  private void addMissingLearners() {
-    if (root.getLeadership() != null) {
-      Members target =
-          filterLearners(Layouts.addMissingLearners(root.getMembers(), root.getLayout()));
-      if (!target.equals(root.getMembers())) {
-        root.getGroup().changeMembers(target);
-      }
-    }
   }
 
   /**

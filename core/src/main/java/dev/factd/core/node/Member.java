@@ -236,9 +236,7 @@ final class Member implements ShardHost, RootListener {
     if (isServing()) {
       voterStatus.update(layout, loop.getNanoTime());
     }
-    if (!getBarrier().isHealthy()) {
-      failureDetector.resetTimeouts();
-    }
+    failureDetector.tick(getBarrier().isHealthy());
     // Ticks are late on a node that lacks CPU time, but its heartbeats keep their rate.
     long latenessNanos = loop.getNanoTime() - nextHeartbeatNanos;
     if (latenessNanos >= 0) {

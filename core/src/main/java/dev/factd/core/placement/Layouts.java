@@ -34,13 +34,6 @@ public final class Layouts {
         layout.getVotersList(), subtract(listNodeIds(layout), layout.getVotersList()));
   }
 
-  /** Returns {@code members} with every other node of {@code layout} as a further learner. */
-  public static Members addMissingLearners(Members members, ClusterLayout layout) {
-    return new Members(
-        members.voters(),
-        subtract(union(members.learners(), listNodeIds(layout)), members.voters()));
-  }
-
   /** Returns the members of a shard when its last move ended, and the target of the next. */
   public static CommittedMembers getShardMembers(ClusterLayout layout, int shard) {
     Placement placement = layout.getShards(shard);

@@ -11,7 +11,8 @@ import dev.factd.consensus.rejoin.Membership;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.rejoin.RecoveryOverride;
-import dev.factd.consensus.rejoin.ReplicaState;
+import dev.factd.consensus.replica.OpenOptions;
+import dev.factd.consensus.replica.ReplicaLoop;
 import dev.factd.core.placement.PeerFilter;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.simulation.runtime.Invariant;
@@ -29,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -95,15 +95,11 @@ public final class SimulatedConsensus {
     peerFilters.put(nodeId, new PeerFilter(startOverride.survivors(), getSavedLayout(nodeId)));
     LinkBandwidth bandwidth = new LinkBandwidth(scheduler, settings.linkBytesPerSecond());
     return new ConsensusFactory() {
-      private final Set<Integer> neverOpenedGroupIds = new HashSet<>();
-      // startOverride concerns only the files that the node had at its start.
-      private final Set<Integer> changedGroupIds = new HashSet<>();
-      private final Map<Integer, RecoveryOverride> nextOverrides = new HashMap<>();
+      private final OpenOptions openOptions = new OpenOptions(startOverride);
 
       @Override
       public void markNewGroup(int groupId) {
-        neverOpenedGroupIds.add(groupId);
-        changedGroupIds.add(groupId);
+        openOptions.markNewGroup(groupId);
       }
 
       // A simulated disk has no damaged files.
@@ -117,7 +113,7 @@ public final class SimulatedConsensus {
 
       @Override
       public void forceMembersAtOpen(int groupId, Set<Integer> survivorIds) {
-        nextOverrides.put(groupId, createOverride(false, survivorIds));
+        openOptions.setNextOverride(groupId, createOverride(false, survivorIds));
       }
 
       @Override
@@ -139,18 +135,8 @@ public final class SimulatedConsensus {
 
       @Override
       public void deleteGroup(int groupId) {
-        changedGroupIds.add(groupId);
+        openOptions.recordDeletion(groupId);
         deleteLog(nodeId, groupId);
-      }
-
-      private RecoveryOverride takeOverride(int groupId) {
-        RecoveryOverride override =
-            changedGroupIds.add(groupId) ? startOverride : RecoveryOverride.NONE;
-        if (groupId == ROOT_GROUP_ID
-            && listStoredGroupIds().stream().anyMatch(id -> id != ROOT_GROUP_ID)) {
-          return override.requireEpoch();
-        }
-        return Objects.requireNonNullElse(nextOverrides.remove(groupId), override);
       }
 
       @Override
@@ -159,7 +145,7 @@ public final class SimulatedConsensus {
           CommittedMembers knownMembers,
           int preferredLeader,
           StateMachine stateMachine,
-          Executor executor) {
+          ReplicaLoop loop) {
         groups.putIfAbsent(
             groupId, new Group(knownMembers.members(), new ArrayList<>(), new HashMap<>()));
         Replica replica =
@@ -172,14 +158,14 @@ public final class SimulatedConsensus {
                 bandwidth,
                 process.createLoop("group " + groupId),
                 stateMachine,
-                executor);
+                loop);
         process.addCrashListener(replica::onCrash);
         registerReplica(replica);
         replica.start(
             knownMembers,
             preferredLeader,
-            takeOverride(groupId),
-            neverOpenedGroupIds.remove(groupId));
+            openOptions.takeOverride(groupId, this::listStoredGroupIds),
+            openOptions.takeNewGroupMark(groupId));
         return replica;
       }
 
@@ -314,10 +300,7 @@ public final class SimulatedConsensus {
   /** Answers as an empty replica if {@code nodeId} has quarantined its replica of the group. */
   void queryQuarantinedReplica(int queryingId, int nodeId, int groupId, PositionQuery query) {
     if (quarantinedAddresses.contains(new Address(nodeId, groupId))) {
-      Membership membership = new Membership(new Members(List.of(), List.of()), List.of());
-      ReplicaState state = new ReplicaState(0, false, LogPosition.EMPTY, membership, Set.of());
-      PositionReply reply =
-          new PositionReply(query.id(), state, true, false, false, false, Set.of());
+      PositionReply reply = PositionReply.createEmpty(query.id());
       sendMessage(
           nodeId, queryingId, groupId, sender -> sender.replica.receiveReply(nodeId, reply));
     }

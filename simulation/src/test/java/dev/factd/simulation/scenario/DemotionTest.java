@@ -53,6 +53,25 @@ class DemotionTest {
     }
   }
 
+  /** An overloaded cluster has such interruptions more often than every 7 s. */
+  @SeededTest
+  void deadNodeIsDemotedAlthoughBarriersKeepTimingOut(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.cluster.crashNode(2);
+
+      for (int count = 0; count < 3; count++) {
+        context.runFor(3_000);
+        context.network.dropMessages(matchNode(1));
+        context.runFor(2_500);
+        assertThat(getStatus(context, 0).getIsReady()).isFalse();
+        context.healNetwork();
+      }
+      context.runFor(2_000);
+
+      assertVoters(context, 0, 1);
+    }
+  }
+
   /** While both were down, an operator may have forced node 2 to continue without them. */
   @SeededTest
   void votersThatHaveAllRestartedWaitForTheDemotedNode(long seed) {
