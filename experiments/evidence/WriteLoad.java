@@ -116,7 +116,7 @@ public class WriteLoad {
 
     @Override
     public void onError(Throwable error) {
-      error.printStackTrace();
+      System.err.println(error);
       System.exit(1);
     }
 
