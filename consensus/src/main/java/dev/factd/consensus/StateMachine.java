@@ -46,6 +46,14 @@ public interface StateMachine {
     return false;
   }
 
+  /**
+   * Returns the size of the log, relative to the last snapshot, at which the next one is due. The
+   * result is constant, and any thread may call this.
+   */
+  default double getMaxLogFraction() {
+    return 1;
+  }
+
   /** Captures the state after the entries applied so far. At most one capture is open at a time. */
   Snapshot captureSnapshot();
 

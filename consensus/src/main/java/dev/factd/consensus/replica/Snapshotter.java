@@ -15,7 +15,7 @@ final class Snapshotter {
   /** Each threshold is raised by a random fraction up to this, so that replicas differ. */
   private static final double MAX_JITTER = 0.5;
 
-  /** The size of the log, relative to the state, above which an early snapshot is taken. */
+  /** The size of the log, relative to its maximum, above which an early snapshot is taken. */
   private static final double EARLY_LOG_FRACTION = 0.25;
 
   /**
@@ -179,13 +179,13 @@ final class Snapshotter {
     core.compactLog(snapshotIndex);
   }
 
-  /** A log as large as the state bounds both the write amplification and the replay. */
+  /** A log in proportion to the state bounds both the write amplification and the replay. */
   private void startInterval() {
     double jitterFactor = 1 + random.nextDouble(MAX_JITTER);
-    double stateBytes = (double) storage.getStateBytes();
-    dueLogBytes = (long) (Math.max((double) minLogBytes, stateBytes) * jitterFactor);
+    double maxLogBytes = (double) storage.getStateBytes() * stateMachine.getMaxLogFraction();
+    dueLogBytes = (long) (Math.max((double) minLogBytes, maxLogBytes) * jitterFactor);
     earlyLogBytes =
-        (long) (Math.max((double) minLogBytes, stateBytes * EARLY_LOG_FRACTION) * jitterFactor);
+        (long) (Math.max((double) minLogBytes, maxLogBytes * EARLY_LOG_FRACTION) * jitterFactor);
     startAppliedBytes = applier.getAppliedBytes();
     sampledLogBytes = 0;
     isEarlySnapshotDue = false;

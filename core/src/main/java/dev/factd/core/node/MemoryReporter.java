@@ -48,7 +48,6 @@ final class MemoryReporter {
 
   /** Call once in each heartbeat interval. */
   void tick() {
-    member.getEvidence().compact(COMPACTION_STEP_SIZE);
     compactingIntervalCount = Math.max(0, compactingIntervalCount - 1);
     boolean isTight = reports.isShortOffHeap(member.getConfig().nodeId());
     for (ShardReplica replica : member.shards.getReplicas()) {

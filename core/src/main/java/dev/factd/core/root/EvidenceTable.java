@@ -3,6 +3,7 @@ package dev.factd.core.root;
 import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.MemorySize;
+import dev.factd.core.table.RecordTable;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
@@ -187,8 +188,10 @@ public final class EvidenceTable {
   }
 
   /** See {@link dev.factd.core.table.RecordTable#compact}. Runs on the node loop. */
-  public void compact(int count) {
-    Arrays.stream(rows.records).forEach(table -> table.compact(count));
+  void compact(int count) {
+    for (RecordTable table : rows.records) {
+      table.compact(count);
+    }
   }
 
   public int getRowCount(int kind) {

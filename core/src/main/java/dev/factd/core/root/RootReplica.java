@@ -45,6 +45,9 @@ import org.jspecify.annotations.Nullable;
 public final class RootReplica implements StateMachine {
   public static final long NO_TERM = 0;
 
+  /** Bounds the time for which the maintenance of the table delays a barrier. */
+  private static final int RECORDS_PER_TICK = 4096;
+
   private final long foundingUid;
   private final SplittableRandom termIds;
   private final EventLoop loop;
@@ -289,7 +292,8 @@ public final class RootReplica implements StateMachine {
     barrier.getPacing().setNodeCount(getLayout().getNodesCount());
     exchange.tick();
     pendingWrites.tick(barrier.isHealthy());
-    state.table.getRows().freeTombstones(state.table.getDroppedThrough(), 4096);
+    state.table.getRows().freeTombstones(state.table.getDroppedThrough(), RECORDS_PER_TICK);
+    state.table.compact(RECORDS_PER_TICK);
     budgets.setHistoryBytes(state.history.estimateHeapBytes());
     if (leader != null) {
       leaderTicker.tick(leader, getLayout());
@@ -369,6 +373,15 @@ public final class RootReplica implements StateMachine {
   @Override
   public boolean needsCurrentFollowers() {
     return true;
+  }
+
+  /**
+   * No shard of a restarted node opens before this log is replayed, and a write replays about eight
+   * times as slowly as a record loads. See journal/evidence-path.md.
+   */
+  @Override
+  public double getMaxLogFraction() {
+    return 1.0 / 8;
   }
 
   @Override

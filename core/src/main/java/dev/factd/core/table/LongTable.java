@@ -24,6 +24,7 @@ public final class LongTable {
 
   private static final VarHandle LONGS = ValueLayout.JAVA_LONG.varHandle();
 
+  private static final int WORDS_PER_CACHE_LINE = 8;
   private static final int PARTITION_COUNT = 128;
   private static final int MAX_UNPARTITIONED_SIZE = 300_000;
   private static final int MAX_UNPARTITIONED_SLOT_COUNT = 600_000;
@@ -139,7 +140,13 @@ public final class LongTable {
     if (!isEmpty) {
       Partition[] arrays = partitions;
       Partition array = arrays[getPartition(arrays, hash)];
-      NativeMemory.retainLoad(read(array, getHome(arrays, array, hash)));
+      int home = getHome(arrays, array, hash);
+      NativeMemory.retainLoad(read(array, home));
+      // Half of the searches among stamped slots reach the next cache line.
+      if (array.wordCount > 2) {
+        NativeMemory.retainLoad(
+            read(array, Math.min(home + WORDS_PER_CACHE_LINE, array.length - 1)));
+      }
     }
   }
 

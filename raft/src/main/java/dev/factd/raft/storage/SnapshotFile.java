@@ -9,7 +9,6 @@ import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import com.github.luben.zstd.util.Native;
 import dev.factd.raft.stored.SnapshotMeta;
-import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.apache.commons.io.input.UnsynchronizedBufferedInputStream;
 import org.apache.commons.io.output.CountingOutputStream;
 
 /**
@@ -127,7 +127,11 @@ public record SnapshotFile(
             .setInputStream(file)
             .setMaxCount(fileBytes - frameOffset - TRAILER_BYTES)
             .get();
-    return new BufferedInputStream(new ZstdInputStreamNoFinalizer(frame), BUFFER_BYTES);
+    // A state machine reads each record in several calls, and a lock would take a fifth of that.
+    return new UnsynchronizedBufferedInputStream.Builder()
+        .setInputStream(new ZstdInputStreamNoFinalizer(frame))
+        .setBufferSize(BUFFER_BYTES)
+        .get();
   }
 
   public long getIndex() {
