@@ -1,5 +1,6 @@
 package dev.factd.core.fact;
 
+import dev.factd.core.api.NoticeLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -21,7 +22,7 @@ public final class QuoteShard {
       List.of("quote", "landed_cost", "tax_estimate", "risk_score");
 
   public final EvidenceTable evidence = new EvidenceTable();
-  public final FactStore store = new FactStore(evidence, new DiscardingNoticeLog());
+  public final FactStore store = new FactStore(evidence, createNoticeLog());
 
   private final RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, store::addWord);
   private final ClosureBuilder builder = new ClosureBuilder();
@@ -32,6 +33,10 @@ public final class QuoteShard {
     var _ = EvidenceLoader.changeKeys(evidence, listHashes("fx_rate", 0, RATE_COUNT));
     var _ = EvidenceLoader.changeKeys(evidence, listHashes("supplier_cost", 0, productCount));
     var _ = EvidenceLoader.changeKeys(evidence, listHashes("table", 0, 2 * TABLE_COUNT));
+  }
+
+  public static NoticeLog createNoticeLog() {
+    return new DiscardingNoticeLog();
   }
 
   public static long[] listHashes(String family, int firstIndex, int count) {
