@@ -254,7 +254,8 @@ public final class ShardRepairs {
     if (!finder.isScanning() && !term.store().getSplitState().isHandingOff()) {
       watermark.advance(finder.getProcessedRevision(), now);
     }
-    queue.startInterval(leases.getCount());
+    // During a search, most dependents would wait for inputs that are not even found yet.
+    queue.startInterval(finder.hasWork() ? 0 : leases.getCount());
     scheduler.requestStep();
     causes.dropExpiredCauses(now);
     RepairReport.Builder report = causes.createReport(now);
