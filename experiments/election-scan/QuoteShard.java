@@ -1,9 +1,9 @@
 package dev.factd.core.fact;
 
-import dev.factd.core.api.NoticeLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.factd.core.api.NoticeLog;
 import dev.factd.core.root.EvidenceLoader;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.KeyHash;
