@@ -179,11 +179,17 @@ final class Snapshotter {
     core.compactLog(snapshotIndex);
   }
 
-  /** A log in proportion to the state bounds both the write amplification and the replay. */
+  /**
+   * A log in proportion to the state bounds both the write amplification and the replay. A small
+   * state gets a longer log, whose replay is short anyway. See journal/flat-batches.md.
+   */
   private void startInterval() {
     double jitterFactor = 1 + random.nextDouble(MAX_JITTER);
     double maxLogBytes = (double) storage.getStateBytes() * stateMachine.getMaxLogFraction();
-    dueLogBytes = (long) (Math.max((double) minLogBytes, maxLogBytes) * jitterFactor);
+    double extraBytes =
+        2.0 * Math.min(minLogBytes, storage.getStateBytes()) * stateMachine.getMaxLogFraction();
+    dueLogBytes =
+        (long) ((Math.max((double) minLogBytes, maxLogBytes) + extraBytes) * jitterFactor);
     earlyLogBytes =
         (long) (Math.max((double) minLogBytes, maxLogBytes * EARLY_LOG_FRACTION) * jitterFactor);
     startAppliedBytes = applier.getAppliedBytes();
