@@ -56,6 +56,14 @@ public final class Dictionary {
     return name;
   }
 
+  /** Like {@link #readName}. A name that is a whole word needs no allocation. */
+  byte[] readNameAt(byte[] bytes, int offset) {
+    int header = (int) ByteReader.readVarintAt(bytes, offset);
+    return (header & 1) == 0 && bytes[ByteReader.skipVarintsAt(bytes, offset, 1)] == 0
+        ? words[header >>> 1]
+        : readName(new ByteReader(bytes, offset));
+  }
+
   /** Appends the name that is encoded at {@code offset} to {@code output}. */
   void decodeName(byte[] bytes, int offset, ByteWriter output) {
     ByteReader reader = new ByteReader(bytes, offset);
@@ -96,9 +104,14 @@ public final class Dictionary {
 
   private static void putDigits(long number, byte[] name, int start, int end) {
     long rest = number;
-    for (int index = end - 1; index >= start; index--) {
-      name[index] = (byte) ('0' + rest % 10);
-      rest /= 10;
+    int index = end;
+    for (; index - 2 >= start; rest /= 100) {
+      int pair = (int) (rest % 100);
+      name[--index] = (byte) ('0' + pair % 10);
+      name[--index] = (byte) ('0' + pair / 10);
+    }
+    if (index > start) {
+      name[start] = (byte) ('0' + rest);
     }
   }
 
@@ -123,11 +136,15 @@ public final class Dictionary {
   }
 
   static void skipName(ByteReader reader) {
-    int header = reader.readInt();
-    int suffix = reader.readInt();
-    if ((header & 1) == 0) {
-      reader.skip(suffix);
-    }
+    reader.wrap(reader.getArray(), findNameEnd(reader.getArray(), reader.getPosition()));
+  }
+
+  static int findNameEnd(byte[] bytes, int offset) {
+    int suffixOffset = ByteReader.skipVarintsAt(bytes, offset, 1);
+    int end = ByteReader.skipVarintsAt(bytes, suffixOffset, 1);
+    return (bytes[offset] & 1) != 0
+        ? end
+        : end + (int) ByteReader.readVarintAt(bytes, suffixOffset);
   }
 
   void writeTo(DataOutputStream output) throws IOException {

@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable record of a fact. {@link RecordView} describes the encoding. */
 public final class FactRecord extends RecordView {
+  private final Closure listedClosure;
   private @Nullable List<InputRef> inputs;
 
   public FactRecord(long hash, byte[] bytes, Dictionary dictionary) {
     super(bytes, dictionary);
     parseFields(hash, bytes.length);
+    listedClosure = new Closure(bytes, closureOffset);
   }
 
   /**
@@ -99,7 +101,7 @@ public final class FactRecord extends RecordView {
 
   @Override
   public Closure getListedClosure() {
-    return new Closure(bytes, closureOffset);
+    return listedClosure;
   }
 
   /** The caller must not modify the result. */

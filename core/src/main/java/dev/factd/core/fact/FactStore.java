@@ -44,6 +44,7 @@ public final class FactStore {
   private final SegmentStore segments;
   private final Outbox outbox;
   private final FirstCommitSizes firstCommitSizes = new FirstCommitSizes();
+  final ReadBatch appliedReads = new ReadBatch(ReadBatch.CAPACITY);
   private final RecordBuffer previousBuffer = new RecordBuffer();
   private final RecordBuffer nextBuffer = new RecordBuffer();
   private volatile Dictionary dictionary = Dictionary.EMPTY;

@@ -22,6 +22,7 @@ public final class InputList {
   private final ByteWriter writer;
   private Dictionary dictionary = Dictionary.EMPTY;
   private int count;
+  private int maxDepth;
 
   public InputList() {
     this(0);
@@ -63,6 +64,7 @@ public final class InputList {
   public void clear() {
     writer.clear();
     count = 0;
+    maxDepth = 0;
   }
 
   /** Adds an evidence record, or a fact without its closure. */
@@ -72,6 +74,7 @@ public final class InputList {
 
   /** Adds the fact {@code input}, of which {@code commit} is a current record. */
   public void addCommit(InputCursor input, RecordView commit) {
+    maxDepth = Math.max(maxDepth, commit.getDepth());
     int start = writeHeader(input, commit.getVersion(), false).beginBytes();
     writer
         .writeVarint(commit.getDepth())
@@ -103,6 +106,7 @@ public final class InputList {
     includeWords(other.dictionary);
     writer.writeRaw(other.writer.getArray(), 0, other.getByteCount());
     count += other.count;
+    maxDepth = Math.max(maxDepth, other.maxDepth);
   }
 
   /** Copies the first {@code prefixCount} inputs. */
@@ -112,6 +116,7 @@ public final class InputList {
     copy.dictionary = dictionary;
     copy.writer.writeRaw(writer.getArray(), 0, byteCount);
     copy.count = prefixCount;
+    copy.maxDepth = prefixCount == count ? maxDepth : copy.computeMaxDepth();
     return copy;
   }
 
@@ -125,6 +130,7 @@ public final class InputList {
         index ->
             copy.writer.writeRaw(
                 writer.getArray(), offsets[index], offsets[index + 1] - offsets[index]));
+    copy.maxDepth = copy.computeMaxDepth();
     return copy;
   }
 
@@ -164,6 +170,10 @@ public final class InputList {
 
   /** Returns the greatest depth of an input fact, or 0. */
   public int getMaxDepth() {
+    return maxDepth;
+  }
+
+  private int computeMaxDepth() {
     int depth = 0;
     for (Entry entry = new Entry(); entry.advance(); ) {
       if (entry.hasCommit()) {

@@ -75,6 +75,9 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
   private long valueVersion;
   private long validatedRevision;
   private int depth;
+  // These are 0 until their first use. Every thread computes the same values.
+  private int functionsOffset;
+  private int inputsOffset;
 
   RecordView(byte[] bytes, Dictionary dictionary) {
     this.bytes = bytes;
@@ -83,12 +86,12 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
 
   /** Finds the fields in the first {@code byteCount} elements of {@link #bytes}. */
   final void parseFields(long factHash, int byteCount) {
-    ByteReader reader = new ByteReader(bytes, KEY_OFFSET);
     hash = factHash;
     length = byteCount;
-    Dictionary.skipName(reader);
-    functionOffset = reader.getPosition();
-    Dictionary.skipName(reader);
+    functionsOffset = 0;
+    inputsOffset = 0;
+    functionOffset = Dictionary.findNameEnd(bytes, KEY_OFFSET);
+    ByteReader reader = new ByteReader(bytes, Dictionary.findNameEnd(bytes, functionOffset));
     parametersLength = reader.readInt();
     parametersOffset = reader.skip(parametersLength);
     reader.readVarint();
@@ -243,7 +246,7 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
   }
 
   public final long getDefinitionRevision() {
-    return new ByteReader(bytes, parametersOffset + parametersLength).readVarint();
+    return ByteReader.readVarintAt(bytes, parametersOffset + parametersLength);
   }
 
   /** Returns the version of the last commit, or of its withdrawal. */
@@ -350,8 +353,8 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
 
   /** Searches the entries that the listed closure lacks. Returns the match, or 0. */
   final long findImpliedEntry(EntryPredicate predicate) {
-    ByteReader reader = new ByteReader(bytes, getFunctionsOffset());
-    byte[] functionHashes = dictionary.readName(reader);
+    byte[] functionHashes = readName(getFunctionsOffset());
+    ByteReader reader = new ByteReader(bytes, Dictionary.findNameEnd(bytes, getFunctionsOffset()));
     for (int offset = 0; offset < functionHashes.length; offset += Long.BYTES) {
       long bucketBits =
           hasFlag(TIMED_FLAG) ? reader.readVarint() << FunctionBuckets.BUCKET_SHIFT : 0;
@@ -361,6 +364,7 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
       }
     }
     long keyRevision = reader.readVarint();
+    inputsOffset = reader.getPosition();
     if (keyRevision != 0 && predicate.testEntry(hash, keyRevision - 1)) {
       return hash;
     }
@@ -402,14 +406,16 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
 
   /** A commit of an older format counts as different. */
   private boolean hasSameFunctions(RecordView other) {
-    ByteReader reader = new ByteReader(bytes, getFunctionsOffset());
-    ByteReader otherReader = new ByteReader(other.bytes, other.getFunctionsOffset());
-    byte[] functionHashes = dictionary.readName(reader);
+    byte[] functionHashes = readName(getFunctionsOffset());
     if (!hasFlag(TIMED_FLAG)
         || !other.hasFlag(TIMED_FLAG)
-        || !Arrays.equals(functionHashes, other.dictionary.readName(otherReader))) {
+        || !Arrays.equals(functionHashes, other.readName(other.getFunctionsOffset()))) {
       return false;
     }
+    ByteReader reader = new ByteReader(bytes, Dictionary.findNameEnd(bytes, getFunctionsOffset()));
+    ByteReader otherReader =
+        new ByteReader(
+            other.bytes, Dictionary.findNameEnd(other.bytes, other.getFunctionsOffset()));
     for (int count = functionHashes.length / Long.BYTES; count > 0; count--) {
       if (reader.readVarint() != otherReader.readVarint()) {
         return false;
@@ -422,29 +428,34 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
 
   /** Returns the offset of the number of inputs. */
   final int getInputsOffset() {
-    ByteReader reader = new ByteReader(bytes, getFunctionsOffset());
-    int functionCount = dictionary.readName(reader).length / Long.BYTES;
-    // Skips the fields of each function, and the key revision.
-    return skipVarints(reader.getPosition(), functionCount * (hasFlag(TIMED_FLAG) ? 2 : 1) + 1);
+    int offset = inputsOffset;
+    if (offset == 0) {
+      int functionCount = readName(getFunctionsOffset()).length / Long.BYTES;
+      // Skips the fields of each function, and the key revision.
+      offset =
+          ByteReader.skipVarintsAt(
+              bytes,
+              Dictionary.findNameEnd(bytes, getFunctionsOffset()),
+              functionCount * (hasFlag(TIMED_FLAG) ? 2 : 1) + 1);
+      inputsOffset = offset;
+    }
+    return offset;
   }
 
   private int getFunctionsOffset() {
-    return skipVarints(tokenOffset, hasFlag(TIMED_FLAG) ? 4 : 2);
+    int offset = functionsOffset;
+    if (offset == 0) {
+      offset = ByteReader.skipVarintsAt(bytes, tokenOffset, hasFlag(TIMED_FLAG) ? 4 : 2);
+      functionsOffset = offset;
+    }
+    return offset;
   }
 
   private long readVarintAfter(int offset, int skippedCount) {
-    return new ByteReader(bytes, skipVarints(offset, skippedCount)).readVarint();
-  }
-
-  private int skipVarints(int offset, int count) {
-    int position = offset;
-    for (int remainingCount = count; remainingCount > 0; position++) {
-      remainingCount -= ~bytes[position] >>> 31;
-    }
-    return position;
+    return ByteReader.readVarintAt(bytes, ByteReader.skipVarintsAt(bytes, offset, skippedCount));
   }
 
   private byte[] readName(int offset) {
-    return dictionary.readName(new ByteReader(bytes, offset));
+    return dictionary.readNameAt(bytes, offset);
   }
 }

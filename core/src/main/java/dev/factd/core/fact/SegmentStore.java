@@ -130,7 +130,9 @@ public final class SegmentStore {
         return false;
       }
       Closure segment = new Closure(encoding, 0);
-      if ((check != null && check == STALE) || hasChanged(segment, check, changeCount)) {
+      if (check == null
+          ? segment.findChangedEntry(evidence) != 0
+          : check == STALE || hasChanged(segment, check, changeCount)) {
         for (int index = next; index >= 0; index = parentIndexes.getInt(index)) {
           recordCheck(unchecked.getLong(index), STALE);
         }
@@ -159,9 +161,9 @@ public final class SegmentStore {
    * Looks only at the changes since the last check, unless they far outnumber the entries. A search
    * of the closure costs less than a probe of the evidence table, which misses the cache.
    */
-  private boolean hasChanged(ClosureView segment, @Nullable Long checkedCount, long changeCount) {
+  private boolean hasChanged(ClosureView segment, long checkedCount, long changeCount) {
     long maxChangeCount = Math.min(4L * segment.getEntryCount(), EvidenceTable.RECENT_CHANGE_COUNT);
-    if (checkedCount != null && changeCount - checkedCount < maxChangeCount) {
+    if (changeCount - checkedCount < maxChangeCount) {
       long index = checkedCount;
       while (index < changeCount && segment.findEntry(evidence.getRecentChange(index)) < 0) {
         index++;

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.protocol.NoticeBatch;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * Encodes and applies the entries of a shard's log: the leader's term and the entry's ordinal in
@@ -184,10 +183,13 @@ public final class ShardEntry {
     long ordinal = reader.readVarint();
     checkState(term == logTerm, "the log stored an entry of term %s in term %s", term, logTerm);
     store.advanceOrdinal(term, ordinal);
-    prefetchFacts(new ByteReader(payload, reader.getPosition()), store);
     Outbox outbox = store.getOutbox();
     outbox.setUnconfirmedCount(0);
+    int prefetchedEnd = 0;
     while (reader.hasRemaining()) {
+      if (reader.getPosition() >= prefetchedEnd) {
+        prefetchedEnd = prefetchFacts(payload, reader.getPosition(), store);
+      }
       int operation = reader.readInt();
       switch (operation) {
         case PUT_FACT -> {
@@ -227,21 +229,28 @@ public final class ShardEntry {
     }
   }
 
-  /** Overlaps the cache misses of the leading run of puts, which is most of an entry. */
-  private static void prefetchFacts(ByteReader reader, FactStore store) {
-    LongArrayList hashes = new LongArrayList();
-    while (reader.hasRemaining()) {
+  /**
+   * Overlaps the cache misses of the next puts, from the operation at {@code offset} on. Returns
+   * the offset after them.
+   */
+  private static int prefetchFacts(byte[] payload, int offset, FactStore store) {
+    ByteReader reader = new ByteReader(payload, offset);
+    ReadBatch batch = store.appliedReads;
+    int end = offset;
+    while (reader.hasRemaining() && !batch.isFull()) {
       int operation = reader.readInt();
       if (operation != PUT_FACT && operation != PUT_RECOMMIT) {
         break;
       }
-      hashes.add(reader.readLong());
+      batch.add(store, reader.readLong());
       if (operation == PUT_RECOMMIT) {
         reader.readVarint();
       }
       reader.skip(reader.readInt());
+      end = reader.getPosition();
     }
-    store.getTable().prefetchAll(hashes);
+    batch.prefetch();
+    return end;
   }
 
   private static String readText(ByteReader reader) {

@@ -386,8 +386,11 @@ public final class ReplicaIndex implements FactStore.Listener {
     long firstUnindexedTag = indexedFactCursor;
     checkedCursor = readPage(store.getTable(), checkedCursor, PAGE_SIZE);
     indexedFactCursor = Math.max(firstUnindexedTag, checkedCursor);
-    for (long hash : page) {
+    page.forEach(staleHashes::prefetch);
+    for (int index = 0; index < page.size(); index++) {
+      long hash = page.getLong(index);
       RecordView record = readRecord(hash);
+      record.prefetchVersions(evidence);
       if (hash >>> 32 >= firstUnindexedTag) {
         updatePostings(hash, null, record);
       }

@@ -29,6 +29,27 @@ public final class ByteReader {
     return (long) ByteWriter.LONGS.get(bytes, offset);
   }
 
+  /** Unlike a reader, this costs no allocation where the compiler does not inline it. */
+  public static long readVarintAt(byte[] bytes, int offset) {
+    long value = 0;
+    for (int shift = 0, position = offset; ; shift += 7) {
+      byte next = bytes[position++];
+      value |= (long) (next & 0x7F) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+
+  /** Returns the offset after {@code count} varints. */
+  public static int skipVarintsAt(byte[] bytes, int offset, int count) {
+    int position = offset;
+    for (int remainingCount = count; remainingCount > 0; position++) {
+      remainingCount -= ~bytes[position] >>> 31;
+    }
+    return position;
+  }
+
   public int getPosition() {
     return position;
   }
