@@ -24,6 +24,9 @@ final class Snapshotter {
    */
   private static final double MAX_EARLY_GROWTH_FRACTION = 1.0 / 16;
 
+  /** A state up to this size takes little time to save, and gets no longer log. */
+  private static final long CHEAP_STATE_BYTES = 8 << 20;
+
   private final RaftCore core;
   private final ReplicaStorage storage;
   private final StateMachine stateMachine;
@@ -180,14 +183,15 @@ final class Snapshotter {
   }
 
   /**
-   * A log in proportion to the state bounds both the write amplification and the replay. A small
-   * state gets a longer log, whose replay is short anyway. See journal/flat-batches.md.
+   * A log in proportion to the state bounds both the write amplification and the replay. A state
+   * near {@code minLogBytes} gets a longer log, whose replay is short anyway. See
+   * journal/flat-batches.md.
    */
   private void startInterval() {
     double jitterFactor = 1 + random.nextDouble(MAX_JITTER);
     double maxLogBytes = (double) storage.getStateBytes() * stateMachine.getMaxLogFraction();
-    double extraBytes =
-        2.0 * Math.min(minLogBytes, storage.getStateBytes()) * stateMachine.getMaxLogFraction();
+    long costlyBytes = Math.clamp(storage.getStateBytes() - CHEAP_STATE_BYTES, 0, minLogBytes);
+    double extraBytes = 2 * costlyBytes * stateMachine.getMaxLogFraction();
     dueLogBytes =
         (long) ((Math.max((double) minLogBytes, maxLogBytes) + extraBytes) * jitterFactor);
     earlyLogBytes =
