@@ -88,6 +88,18 @@ def test_run_waits_for_the_confirmation_of_its_start() -> None:
     assert task.start_time > 0
 
 
+def test_read_behind_a_queued_request_is_sent_by_the_timer() -> None:
+    dispatcher, stream, task = take_lease(Lease(counter=7, needs_start_confirmation=True))
+    stream.send_request(WorkRequest())
+    threading.Thread(target=dispatcher.start_run, args=[task], daemon=True).start()
+    wait_until(lambda: task.connection.request.reads)
+    assert stream.requests.qsize() == 1
+
+    dispatcher.run_timers()
+
+    assert [len(stream.requests.get_nowait().reads) for _ in range(2)] == [0, 1]
+
+
 @pytest.mark.parametrize("is_stream_ended", [False, True])
 def test_slot_waits_while_too_many_result_bytes_lack_an_outcome(is_stream_ended: bool) -> None:
     dispatcher, stream, task = take_lease(Lease(counter=7))

@@ -27,3 +27,17 @@ slots now use only atomic operations on deques and sets, and the timer thread bu
 
 The machine was heavily oversubscribed in all these runs, so they compare the designs and say nothing about recovery times.
 "Busy" is the time inside functions, which includes a function's wait for the GIL after its sleep.
+
+## Rates against 0.5.0
+
+`python/measure_rates.py`, with three current nodes and the client on 3 shared cores, in three alternating runs.
+
+| | SDK of 0.5.0 | Now | What gains it |
+| --- | --- | --- | --- |
+| Single lookups of 32 threads, a second | 2,483, 2,076, 2,006 | 11,449, 10,958, 11,330 | Concurrent lookups share a call. |
+| 64 slots, first runs without hints, facts/s | 1,860, 1,822, 2,117 | 4,019, 4,004, 3,685 | Reads behind a queued request share a message. Each had its own, which costs about 400 µs. |
+| 64 slots, functions that sleep 4 ms, facts/s | 7,642, 7,899, 7,389 | 8,247, 9,554, 9,136 | A direct path for an input that the lease has, no queue for each lease, and fewer protobuf calls |
+| 64 slots, empty functions, facts/s | 28,963, 23,498, 21,568 | 25,680, 27,392, 24,265 | The same; within the noise |
+
+The target of twice the rate is missed for functions that sleep. 64 threads that do nothing else reach 15,400 a second, which is twice the old rate already. The SDK's own code costs 20 to 35 µs a fact, but with the sleep a fact
+costs 90 µs and three context switches: each thread that wakes waits for the GIL, and then runs with cold caches. More worker processes avoid that.

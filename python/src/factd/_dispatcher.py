@@ -55,7 +55,7 @@ class _Connection:
     sent_time: float = 0
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Task:
     """One lease."""
 
@@ -74,7 +74,8 @@ class Task:
     has_ended: bool = False
     # The size of its result, if that counts toward _MAX_UNANSWERED_BYTES.
     counted_bytes: int = 0
-    read_responses: SimpleQueue[ReadResponse] = field(default_factory=SimpleQueue)
+    # Set by the first read that needs the node.
+    read_responses: SimpleQueue[ReadResponse] | None = None
 
     def has_timed_out(self, timeout_s: float, now: float) -> bool:
         return self.start_time > 0 and now - self.start_time > timeout_s
@@ -115,13 +116,14 @@ class Dispatcher:
         with self._lock:
             connection = self._connections[stream]
             for outcomes in response.outcomes:
-                for counter in outcomes.counters:
-                    if task := connection.tasks.pop((outcomes.shard, outcomes.term, counter), None):
+                shard, term = outcomes.shard, outcomes.term
+                for counter in outcomes.counters[:]:
+                    if task := connection.tasks.pop((shard, term, counter), None):
                         self._end_lease(task)
             for read in response.reads:
                 lease_id = (read.shard, read.term, read.counter)
                 if task := connection.tasks.get(lease_id):
-                    if read.outcome == Outcome.OUTCOME_ACCEPTED:
+                    if read.outcome == Outcome.OUTCOME_ACCEPTED and task.read_responses:
                         task.read_responses.put(read)
                     else:
                         self._end_lease(connection.tasks.pop(lease_id))
@@ -130,6 +132,8 @@ class Dispatcher:
             for promotion in response.promotions:
                 if task := connection.tasks.get((promotion.shard, promotion.term, promotion.counter)):
                     self._promote_task(task)
+            if connection.request.reads:
+                self._send_request(connection)
 
     def on_end(self, stream: Stream) -> None:
         with self._lock:
@@ -164,10 +168,14 @@ class Dispatcher:
     def fetch_inputs(
         self, task: Task, keys: list[InputKey], unread_indexes: list[int], definitions: Sequence[Definition] = ()
     ) -> Sequence[Input]:
-        """Block until the node answers. Raise LeaseEnded if the lease ends first."""
+        """Block until the node answers. Raise LeaseEnded if the lease ends first.
+
+        A message costs more than a run, so reads behind a queued request share one, at the next response or timer.
+        """
         with self._lock:
             if task.has_ended:
                 raise LeaseEnded
+            responses = task.read_responses = task.read_responses or SimpleQueue()
             task.connection.request.reads.add(
                 shard=task.shard,
                 term=task.term,
@@ -176,8 +184,9 @@ class Dispatcher:
                 unread_indexes=unread_indexes,
                 definitions=definitions,
             )
-            self._send_request(task.connection)
-        response = task.read_responses.get()
+            if task.priority == _URGENT_PRIORITY or not task.connection.stream.has_queued_requests():
+                self._send_request(task.connection)
+        response = responses.get()
         if response.outcome != Outcome.OUTCOME_ACCEPTED:
             raise LeaseEnded
         return response.inputs
@@ -195,8 +204,8 @@ class Dispatcher:
                 task.counted_bytes = 0 if task.has_ended else len(result.value)
                 self._unanswered_bytes += task.counted_bytes
         self._finished_tasks.append((task, result))
-        # Otherwise the slots have other work, and the timer sends many results in one message.
-        if task.priority == _URGENT_PRIORITY or not any(self._queues):
+        # Otherwise the slots or gRPC have other work, and the timer sends many results in one message.
+        if task.priority == _URGENT_PRIORITY or not (any(self._queues) or task.connection.stream.has_queued_requests()):
             with self._lock:
                 self._send_results()
         if is_counted:
@@ -259,7 +268,8 @@ class Dispatcher:
 
     def _end_lease(self, task: Task) -> None:
         task.has_ended = True
-        task.read_responses.put(_LEASE_ENDED)
+        if task.read_responses:
+            task.read_responses.put(_LEASE_ENDED)
         if self._is_draining:
             self._has_no_lease.notify()
         if task.counted_bytes:
@@ -273,9 +283,10 @@ class Dispatcher:
         now = time.monotonic()
         if not any(self._queues):
             self._progress_time = now
-        for lease in batch.leases:
-            task = Task(connection, batch.shard, batch.term, lease, min(lease.priority, _URGENT_PRIORITY), now)
-            connection.tasks[batch.shard, batch.term, lease.counter] = task
+        shard, term = batch.shard, batch.term
+        for lease in batch.leases[:]:
+            task = Task(connection, shard, term, lease, min(lease.priority, _URGENT_PRIORITY), now)
+            connection.tasks[shard, term, lease.counter] = task
             self._queues[task.priority].append(task)
         if self._is_draining:
             self._release_queued_tasks()
@@ -313,7 +324,7 @@ class Dispatcher:
                 if task.connection.result_bytes >= BATCH_BYTES:
                     self._send_request(task.connection)
         for connection in self._connections.values():
-            if connection.result_batches:
+            if connection.result_batches or connection.request.reads:
                 self._send_request(connection)
 
     def _add_result(self, task: Task, result: Result) -> None:
@@ -323,11 +334,11 @@ class Dispatcher:
         result.fact_id = task.lease.fact_id
         result.held_micros = round((now - task.received_time) * 1e6)
         connection = task.connection
-        if (task.shard, task.term) not in connection.result_batches:
-            connection.result_batches[task.shard, task.term] = connection.request.results.add(
-                shard=task.shard, term=task.term
-            )
-        connection.result_batches[task.shard, task.term].results.append(result)
+        batch = connection.result_batches.get((task.shard, task.term))
+        if batch is None:
+            batch = connection.request.results.add(shard=task.shard, term=task.term)
+            connection.result_batches[task.shard, task.term] = batch
+        batch.results.append(result)
         connection.result_bytes += result.ByteSize()
 
     def _send_to_all(self) -> None:

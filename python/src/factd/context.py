@@ -6,7 +6,7 @@ from itertools import groupby
 
 from factd._fork import ProcessOwner
 from factd._limits import BATCH_COUNT, check_key, check_key_collection
-from factd.v1.common_pb2 import Definition, InputKey, KeyKind
+from factd.v1.common_pb2 import KEY_KIND_EVIDENCE, KEY_KIND_FACT, Definition, InputKey, KeyKind
 from factd.v1.facts_pb2 import FencingToken
 from factd.v1.work_pb2 import Input, Lease
 
@@ -39,7 +39,8 @@ class FactContext:
         self._read_order: dict[int, int] = {}
         self._thread_id = threading.get_ident()
         self._owner = ProcessOwner("the context")
-        self._add_inputs(lease.inputs)
+        # Iterating a repeated field ends with an exception, which costs more than a slice.
+        self._add_inputs(lease.inputs[:])
 
     @property
     def key(self) -> str:
@@ -55,18 +56,19 @@ class FactContext:
 
     def read_evidence(self, key: str) -> bytes | None:
         """Return None for an absent record, which is a dependency too."""
-        return self.read_evidence_records([key])[0]
+        item = self._read_input(KEY_KIND_EVIDENCE, key)
+        return item.value if item.version else None
 
     def read_evidence_records(self, keys: Iterable[str]) -> list[bytes | None]:
         """Read several records in one round trip."""
-        return [item.value if item.version else None for item in self._read_inputs(KeyKind.KEY_KIND_EVIDENCE, keys)]
+        return [item.value if item.version else None for item in self._read_inputs(KEY_KIND_EVIDENCE, keys)]
 
     def read_fact(self, key: str) -> bytes:
-        return self.read_facts([key])[0]
+        return self._read_input(KEY_KIND_FACT, key).value
 
     def read_facts(self, keys: Iterable[str]) -> list[bytes]:
         """Read several facts in one round trip."""
-        return [item.value for item in self._read_inputs(KeyKind.KEY_KIND_FACT, keys)]
+        return [item.value for item in self._read_inputs(KEY_KIND_FACT, keys)]
 
     def read_or_define_fact(self, key: str, function: str, parameters: bytes = b"") -> bytes:
         """Read a fact. If it is undefined, it gets this definition, which needs define on read for its key."""
@@ -79,10 +81,12 @@ class FactContext:
             raise ValueError(f"a definition has more than {_MAX_DEFINITION_BYTES} bytes")
         keys = [definition.key for definition in definitions]
         definitions_by_key = {definition.key: definition for definition in reversed(definitions)}
-        return [item.value for item in self._read_inputs(KeyKind.KEY_KIND_FACT, keys, definitions_by_key)]
+        return [item.value for item in self._read_inputs(KEY_KIND_FACT, keys, definitions_by_key)]
 
     def list_unread_indexes(self) -> list[int]:
         """Return the indexes of the lease's inputs on which the fact does not depend so far."""
+        if len(self._read_indexes) == len(self._inputs):
+            return []
         return [index for index in range(len(self._inputs)) if index not in self._read_indexes]
 
     def list_read_order(self) -> list[int]:
@@ -99,12 +103,25 @@ class FactContext:
                 return False
         return True
 
-    def _read_inputs(
-        self, kind: KeyKind, keys: Iterable[str], definitions_by_key: Mapping[str, Definition] | None = None
-    ) -> list[Input]:
+    def _read_input(self, kind: KeyKind, key: str) -> Input:
+        """Most leases have the input already, and then this costs a fraction of _read_inputs."""
+        index = self._indexes.get((kind, key))
+        if index is None:
+            return self._read_inputs(kind, [key])[0]
+        self._check_thread()
+        self._read_indexes.add(index)
+        self._read_order.setdefault(index, len(self._read_order))
+        return self._inputs[index]
+
+    def _check_thread(self) -> None:
         # The thread of a forked child has the id of the thread that forked.
         if threading.get_ident() != self._thread_id or not self._owner.is_current():
             raise RuntimeError("only the function's own thread may read inputs")
+
+    def _read_inputs(
+        self, kind: KeyKind, keys: Iterable[str], definitions_by_key: Mapping[str, Definition] | None = None
+    ) -> list[Input]:
+        self._check_thread()
         check_key_collection(keys)
         requested = [(kind, key) for key in keys]
         while True:

@@ -20,7 +20,7 @@ from factd._streams import RateLimitedLog, StreamSet
 from factd._watchdog import TICK_S
 from factd.context import FactContext
 from factd.options import ClientOptions
-from factd.v1.work_pb2 import FunctionOffer, Result, ResultKind, WorkerHello
+from factd.v1.work_pb2 import RESULT_KIND_COMMIT, RESULT_KIND_FAIL, FunctionOffer, Result, WorkerHello
 
 _TIMER_INTERVAL_S = 0.004
 _MAX_FAILURE_MESSAGE_LENGTH = 2000
@@ -153,13 +153,15 @@ class Worker(Service):
                 self._hung_runs.check_repetition(task.lease, context, time.monotonic())
             value = function.compute(context)
             check_value(value)
-            result = Result(kind=ResultKind.RESULT_KIND_COMMIT, value=value)
+            result = Result(kind=RESULT_KIND_COMMIT, value=value)
         except BaseException as error:
             if not task.has_ended:
                 self._failure_log.log_warning(f"function {function.name!r} failed for {context.key!r}", error)
-            result = Result(kind=ResultKind.RESULT_KIND_FAIL, failure_message=_describe_failure(error))
-        result.unread_indexes.extend(context.list_unread_indexes())
-        result.read_order.extend(context.list_read_order())
+            result = Result(kind=RESULT_KIND_FAIL, failure_message=_describe_failure(error))
+        if unread_indexes := context.list_unread_indexes():
+            result.unread_indexes.extend(unread_indexes)
+        if read_order := context.list_read_order():
+            result.read_order.extend(read_order)
         return result
 
     def _run_timers(self) -> None:
@@ -177,7 +179,7 @@ class Worker(Service):
         message = f"function {function.name!r} exceeded its timeout of {function.timeout_s} s"
         # Added first, because the function may return at any moment.
         self._hung_runs.add_run(HungRun(task.lease, context, time.monotonic()))
-        if not self._dispatcher.finish_task(task, Result(kind=ResultKind.RESULT_KIND_FAIL, failure_message=message)):
+        if not self._dispatcher.finish_task(task, Result(kind=RESULT_KIND_FAIL, failure_message=message)):
             self._hung_runs.remove_run(context)
         elif (hung_count := self._hung_runs.count_runs()) > self._max_hung_count:
             raise RuntimeError(f"{hung_count} functions have exceeded their timeout, and are still running")
