@@ -5,6 +5,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.fact.NoticeChunk;
 import dev.factd.core.fact.Outbox;
 import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.NoticeBatcher;
@@ -46,6 +47,11 @@ public final class NoticeDelivery {
   private static final long CONSUMER_CHECK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long CURSOR_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /**
+   * In one interval, about this many cursors advance only over notices that their prefixes skip.
+   */
+  private static final int MANY_FEED_COUNT = 32;
+
   private static final long TEMPORARY_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final int shard;
@@ -70,6 +76,8 @@ public final class NoticeDelivery {
 
   // The names with an unsubscribe that has not applied yet.
   private final List<String> deletedNames = new ArrayList<>();
+  private long appliedVersion;
+  private long cursorIntervalCount;
   private long loggedNanos;
   private boolean hasDecodedBatch;
   private boolean isOutboxFull;
@@ -101,6 +109,7 @@ public final class NoticeDelivery {
                 (_, stored) -> budgets.weighCacheEntry(stored.batch.getBytes().length))
             .build(CacheLoader.from(this::readBatchAfter));
     this.step = new CoalescedTask(loop, this::sendNotices);
+    this.appliedVersion = outbox.getLastVersion();
     this.loggedNanos = loop.getNanoTime();
   }
 
@@ -210,6 +219,17 @@ public final class NoticeDelivery {
 
   public void onEntryApplied() {
     isOutboxFull = outbox.getByteCount() >= quotaBytes;
+    long previousVersion = appliedVersion;
+    appliedVersion = outbox.getLastVersion();
+    if (feeds.size() > MANY_FEED_COUNT && appliedVersion > previousVersion) {
+      // Most feeds have no match, and need no turn in the queue.
+      NoticeChunk batch = outbox.readBatchAfter(previousVersion);
+      if (batch != null) {
+        StoredBatch stored = new StoredBatch(batch);
+        feeds.values().forEach(feed -> feed.skipBatch(previousVersion, stored));
+        batches.put(previousVersion, stored);
+      }
+    }
     queueReadyFeeds();
     sendNotices();
   }
@@ -288,10 +308,12 @@ public final class NoticeDelivery {
     if (now - loggedNanos >= CURSOR_INTERVAL_NANOS || isOutboxFull) {
       loggedNanos = now;
       expireSubscriptions(now);
+      int groupCount = isOutboxFull ? 1 : Math.ceilDiv(feeds.size(), MANY_FEED_COUNT);
+      long turn = cursorIntervalCount++;
       for (NoticeFeed feed : feeds.values()) {
         feed.checkTimeout(now);
         if (!outbox.areCursorsFrozen()) {
-          feed.logCursor(log);
+          feed.logCursor(log, turn++ % groupCount == 0);
         }
       }
       long consumedCount = feeds.values().stream().filter(NoticeFeed::hasConsumer).count();

@@ -183,10 +183,21 @@ final class NoticeFeed {
     return hasNotices;
   }
 
+  /** Passes {@code stored}, which follows {@code version}, if it is next and has no match. */
+  void skipBatch(long version, StoredBatch stored) {
+    if (sentVersion == version && !stored.mayHavePrefix(subscription.prefix())) {
+      sentVersion = stored.batch.getLastVersion();
+    }
+  }
+
   /**
-   * Logs the cursor if it has advanced, over acknowledged notices or those that the prefix skips.
+   * Logs the cursor if it has advanced over acknowledged notices, or with {@code includesSkipped}
+   * over those that the prefix skips.
    */
-  void logCursor(LeaderLog log) {
+  void logCursor(LeaderLog log, boolean includesSkipped) {
+    if (!includesSkipped && acknowledgedVersion == loggedVersion) {
+      return;
+    }
     if (unacknowledged.isEmpty()) {
       acknowledgedVersion = sentVersion;
     }

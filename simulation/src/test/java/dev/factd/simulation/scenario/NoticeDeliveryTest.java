@@ -217,6 +217,34 @@ class NoticeDeliveryTest {
     }
   }
 
+  @Test
+  void subscriptionsOfDisjointPrefixesGetTheirNoticesAndAdvanceOverTheOthers() {
+    try (TestCluster context = new TestCluster(1)) {
+      List<ManualConsumer> consumers = new ArrayList<>();
+      for (int index = 0; index < 100; index++) {
+        SubscribeRequest request =
+            SubscribeRequest.newBuilder().setName("name" + index).setPrefix(index + "/").build();
+        context.callWithRetries(api -> api.subscribe(request));
+        consumers.add(new ManualConsumer(context, request.getName(), index));
+      }
+      context.startWorker();
+      for (String key : List.of("7/a", "70/a", "7/b", "other")) {
+        context.defineFact(key);
+        context.waitUntilValid(key);
+      }
+      context.runFor(100);
+
+      assertThat(consumers.get(7).notices).extracting(Notice::getKey).containsExactly("7/a", "7/b");
+      assertThat(consumers.stream().flatMap(consumer -> consumer.notices.stream())).hasSize(3);
+      consumers.get(70).acknowledge(0);
+      context.runFor(1_000);
+      assertThat(context.getStatus(SHARD_LEADER).getShards(0).getLeader().getSubscriptionsList())
+          .filteredOn(subscription -> subscription.getLagCount() > 0)
+          .extracting(SubscriptionStatus::getName)
+          .containsExactly("name7");
+    }
+  }
+
   @SeededTest
   void subscriptionWithValuesGetsEveryValueThroughAnElection(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
