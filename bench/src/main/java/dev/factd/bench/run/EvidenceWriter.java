@@ -5,6 +5,7 @@ import dev.factd.bench.client.Clients;
 import dev.factd.bench.graph.Family;
 import dev.factd.bench.graph.Graph;
 import dev.factd.bench.report.Measurements;
+import dev.factd.bench.workload.Workload;
 import dev.factd.checker.history.Event;
 import dev.factd.checker.history.Event.WriteOutcome;
 import dev.factd.client.FactdClient;
@@ -15,19 +16,25 @@ import dev.factd.protocol.Revisions;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends all writes of a run through one SDK client, and records them in the history. Thread-safe.
- * Its futures complete on the SDK's I/O thread, also when the write failed.
+ * Sends all writes of a run, and records them in the history. All writes of a record use one SDK
+ * client, so the history can treat them as those of one client. Thread-safe. Its futures complete
+ * on the SDK's I/O thread, also when the write failed.
  */
 public final class EvidenceWriter implements AutoCloseable {
   private static final int CLIENT_ID = 0;
   private static final long LOAD_GENERATION = 0;
+  // One client's I/O thread needs about 8 microseconds for a write.
+  private static final int MAX_WRITES_PER_SECOND_PER_CLIENT = 25_000;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final Run run;
@@ -39,13 +46,47 @@ public final class EvidenceWriter implements AutoCloseable {
   private final AtomicLong lastRevision = new AtomicLong();
   private final AtomicLong pendingCount = new AtomicLong();
   private volatile @Nullable Throwable lastFailure;
-  private long lastSequence;
+  private final AtomicLong lastSequence = new AtomicLong();
+  private final Map<Family, List<FactdClient>> ownClientsByFamily = new HashMap<>();
 
   EvidenceWriter(Run run) {
     this.run = run;
     graph = run.getGraph();
     client = FactdClient.connect(run.createClientOptions());
     loadClient = client.withTimeout(Clients.BULK_TIMEOUT);
+    for (Workload.Writes writes : run.getWorkload().writes()) {
+      int clientCount = countSenders(writes);
+      if (clientCount > 1 && !run.getOptions().isPeak && !isStormTarget(writes.to())) {
+        ownClientsByFamily.computeIfAbsent(
+            graph.getFamily(writes.to()),
+            _ ->
+                Stream.generate(() -> FactdClient.connect(run.createClientOptions()))
+                    .limit(clientCount)
+                    .toList());
+      }
+    }
+  }
+
+  /** Returns how many threads and clients this rate needs. */
+  static int countSenders(Workload.Writes writes) {
+    return (int) Math.max(1, Math.ceil(writes.ratePerSecond() / MAX_WRITES_PER_SECOND_PER_CLIENT));
+  }
+
+  /** A storm may change several records in one write, which must then share their client. */
+  private boolean isStormTarget(String family) {
+    return run.getWorkload().events().stream()
+        .anyMatch(
+            event ->
+                event instanceof dev.factd.bench.workload.Event.Storm storm
+                    && storm.evidence().equals(family));
+  }
+
+  private FactdClient selectClient(int evidence) {
+    List<FactdClient> clients =
+        evidence < graph.getRecordCount()
+            ? ownClientsByFamily.get(graph.getEvidenceFamily(evidence))
+            : null;
+    return clients == null ? client : clients.get(evidence % clients.size());
   }
 
   /** Gives the records new values in one write, and adds it to the run's measurements. */
@@ -130,6 +171,7 @@ public final class EvidenceWriter implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+    ownClientsByFamily.values().forEach(clients -> clients.forEach(FactdClient::close));
   }
 
   private CompletableFuture<Measurements.Write> putRecords(
@@ -144,7 +186,8 @@ public final class EvidenceWriter implements AutoCloseable {
                   .setKey(family.getKey(evidence))
                   .setValue(family.encodeValue(digests.applyAsLong(evidence))));
     }
-    FactdClient sender = generation == LOAD_GENERATION ? loadClient : client;
+    FactdClient sender =
+        generation == LOAD_GENERATION ? loadClient : selectClient(records.getFirst());
     return sendWrite(sender, request.build(), records, generation, digests, scheduledNanos);
   }
 
@@ -160,8 +203,8 @@ public final class EvidenceWriter implements AutoCloseable {
     long sequence;
     CompletableFuture<WriteResponse> call;
     // The history's sequence must be the order of the SDK calls.
-    synchronized (this) {
-      sequence = ++lastSequence;
+    synchronized (selectClient(records.getFirst())) {
+      sequence = lastSequence.incrementAndGet();
       call = sender.async().write(request);
     }
     return call.handle(

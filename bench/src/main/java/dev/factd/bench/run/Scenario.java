@@ -103,7 +103,15 @@ final class Scenario {
     threads.add(
         run.startThread(
             "bench-lookups", _ -> run.getParticipants().requestAll(Role.LOAD, openLoop)));
-    threads.add(run.startThread("bench-writes", _ -> sendBackgroundWrites()));
+    List<OpenLoop.Schedule> writes = listWriteSchedules();
+    int senderCount =
+        workload.writes().stream().mapToInt(EvidenceWriter::countSenders).max().orElse(0);
+    for (int index = 0; index < senderCount; index++) {
+      int partition = index;
+      threads.add(
+          run.startThread(
+              "bench-writes", _ -> OpenLoop.runSchedules(writes, partition, senderCount)));
+    }
     for (int index = 0; index < workload.events().size(); index++) {
       int eventIndex = index;
       threads.add(startAt(workload.events().get(index).atSeconds(), _ -> runEvent(eventIndex)));
@@ -172,7 +180,7 @@ final class Scenario {
         });
   }
 
-  private void sendBackgroundWrites() throws InterruptedException {
+  private List<OpenLoop.Schedule> listWriteSchedules() {
     List<OpenLoop.Schedule> schedules = new ArrayList<>();
     for (Workload.Writes writes : workload.writes()) {
       Family family = graph.getFamily(writes.to());
@@ -187,7 +195,7 @@ final class Scenario {
                 var _ = run.getWriter().changeRecords(List.of(evidence), scheduledNanos);
               }));
     }
-    OpenLoop.runSchedules(schedules, 0, 1);
+    return schedules;
   }
 
   private void runEvent(int eventIndex) throws Exception {

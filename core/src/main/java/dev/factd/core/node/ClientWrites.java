@@ -34,7 +34,8 @@ import java.util.function.Supplier;
 final class ClientWrites {
   // A write costs the node loops about as much as 3 of its changes do.
   private static final int WRITE_COST = 3;
-  private static final int WINDOW_COST = 32_768;
+  // 16,384 single writes: 100,000 a second in a large cluster, where each may take 150 ms.
+  private static final int WINDOW_COST = 65_536;
   // The records of a batch stay in the cache from their prefetch to their admission.
   private static final int BATCH_COST = 1024;
 
