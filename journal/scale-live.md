@@ -6,6 +6,9 @@
    Three servers of 2 cores and one client are the smallest set.
 2. **Does a server of 8 cores, 32 GiB of memory and 32 GiB of disk carry its share of the target?** That is 51 million replicas, 40 million records and all
    102,000 writes a second. Six such servers need 192 GiB and 48 cores, which one machine does not have.
+3. **Can one root leader feed 24 servers with 100,000 writes a second, and survive a zone?** The limit is the machines' links and round trips, and 24 JVMs overload one machine.
+   A small graph on 24 servers of 4 cores shows it.
+4. **What do the servers of `fulwood-fleet.json` achieve when its 600 clients do not share their cores?**
 
 ## Power loss
 
