@@ -35,7 +35,7 @@ def _run_round(cluster: LocalCluster, client: Any, waiting_client: Any, generato
     input_key = f"{name}/input"
     input_definition = create_definition(input_key, "join", f"e:{name}")
     # Only the last level is slow, so that the levels before it finish during the wait.
-    depth, width = generator.choice([1, 2, 4]), generator.choice([1, 3])
+    depth, width = generator.choice([1, 2, 4, 8, 8]), generator.choice([1, 1, 3])
     programs = {
         f"{name}/{level}/{index}": (f"f:{name}/{level - 1}/{index}" if level else f"f:{input_key}")
         + (" s:400" if level == depth - 1 else "")
@@ -71,7 +71,7 @@ def _run_round(cluster: LocalCluster, client: Any, waiting_client: Any, generato
     cluster.set_fault_properties(sender_id, f"{link_fault}{receiver_id}")
     time.sleep(0.05)
     revision = revision or client.put(name, b"1").revision
-    is_redefinition = generator.random() < 0.2
+    is_redefinition = generator.random() < 0.5
     if is_redefinition:
         client.redefine(input_key, input_definition.function, input_definition.parameters)
     else:
