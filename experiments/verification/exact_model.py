@@ -110,7 +110,7 @@ class ExactModel:
         revision: int = self._client.write(change.changes.values()).revision if change.changes else 0
         self._client.define_all(self._graph.create_definitions(change.new_keys))
         counts = Counter("/".join(sorted(state.statuses)) for state in self.states.values())
-        print(time.strftime("%H:%M:%S"), "revision", revision, list(change.changes), change.new_keys, dict(counts))
+        print(time.strftime("%H:%M:%S"), "revision", revision, list(change.changes)[:8], change.new_keys, dict(counts))
         return revision
 
     def _inject_optional_fault(self) -> None:

@@ -21,7 +21,7 @@ from sdk import create_definition, create_put, evidence_pb2
 FUNCTIONS = ["fa", "fb", "parity"]
 LATE_KEYS = [f"late/{index}" for index in range(5)]
 _OPERATION_WEIGHTS = {"put": 10, "fail": 4, "switch": 4, "break": 6, "wide": 2, "remove": 2, "undo": 10, "late": 2}
-_OPERATION_WEIGHTS |= {"redefine": 4, "change_function": 4, "invalidate": 2, "delete": 3, "version": 2}
+_OPERATION_WEIGHTS |= {"redefine": 4, "change_function": 4, "invalidate": 2, "delete": 3, "version": 2, "bulk": 7}
 
 
 @dataclass
@@ -81,6 +81,8 @@ class FactGraph:
             elif operation == "late" and (key := self._random.choice(LATE_KEYS)) not in self.definitions:
                 self.definitions[key] = self._draw_definition(20)
                 change.new_keys.append(key)
+            elif operation == "bulk":
+                self._put_many_records(change)
             elif operation == "undo":
                 self._undo_breaking_changes(change)
             else:
@@ -141,6 +143,12 @@ class FactGraph:
         if operation in ("fail", "break"):
             self._broken_evidence_keys.append(key)
         self._put_evidence(key, value, change)
+
+    def _put_many_records(self, change: GraphChange) -> None:
+        """Each cold key has few dependents, and the other keys have none."""
+        cold_keys = [self._draw_key("cold") for _ in range(self._random.choice([20, 400]))]
+        for key in cold_keys + [f"unused{index}" for index in range(self._random.choice([0, 3000, 3000]))]:
+            self._put_evidence(key, f"{self._write_count}0", change)
 
     def _change_fact(self, operation: str, change: GraphChange) -> None:
         index = self._random.randrange(self._random.choice([60, self._fact_count // 10]))
