@@ -16,6 +16,7 @@ from exact_model import ExactModel
 from kafka_sink import KafkaPipeline
 from local_cluster import LocalCluster
 from postgres_source import PostgresPipeline
+from record_table import RecordTable
 from release_upgrade import ReleaseUpgrade
 from write_load import run_write_load
 
@@ -25,6 +26,7 @@ SCENARIOS: dict[str, Scenario] = {
         options.duration
     ),
     "writes": lambda cluster, generator, options: run_write_load(cluster, generator, options.duration),
+    "records": lambda cluster, generator, options: RecordTable(cluster, generator).run_rounds(options.duration),
     "waits": lambda cluster, generator, options: run_blocked_waits(cluster, generator, options.duration),
     "kafka": lambda cluster, generator, options: KafkaPipeline(cluster, generator).run_model(
         ExactModel(cluster, generator, options.facts), options.duration
