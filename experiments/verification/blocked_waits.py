@@ -55,11 +55,11 @@ def _run_round(cluster: LocalCluster, client: Any, waiting_client: Any, generato
         client.delete_fact(input_key)
 
     def are_readers_blocked() -> bool:
-        groups = [group for page in client.list_facts(prefix=f"{name}/", omit_facts=True) for group in page.groups]
-        return all(input_key in str(group) or "WAITING_FOR_INPUT" in str(group) for group in groups)
+        dependents = client.list_dependents(input_key, factd.KeyKind.KEY_KIND_FACT)
+        return programs.keys() <= {fact.key for fact in dependents}
 
     check(wait_until(are_readers_blocked, 90), f"the readers of {input_key} are not blocked after 90 s")
-    time.sleep(generator.choice([0.2, 0.2, 1.6]))  # A blocked repair leaves the window after 1 s.
+    time.sleep(generator.choice([0, 0.2, 1.6]))  # A blocked repair leaves the window after 1 s.
     sender_id, receiver_id = generator.sample(cluster.node_ids, 2)
     fault = generator.choice(["none"] * 8 + ["kill", "pause"])
     if fault != "none":
