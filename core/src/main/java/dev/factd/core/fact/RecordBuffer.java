@@ -47,10 +47,16 @@ public final class RecordBuffer extends RecordView {
     return true;
   }
 
-  /** Shows a record of {@code source}, which it copies unless that has nothing else. */
-  RecordBuffer copyFrom(long hash, byte[] source, int offset, int recordLength, Dictionary words) {
+  /**
+   * Shows a record of {@code source}, which it copies unless that has nothing else. The caller must
+   * then not modify it.
+   */
+  public RecordBuffer copyFrom(
+      long hash, byte[] source, int offset, int recordLength, Dictionary words) {
     if (recordLength == source.length) {
-      return wrap(hash, source, recordLength, words);
+      wrap(hash, source, recordLength, words);
+      isShared = true;
+      return this;
     } else if (recordLength > MAX_CAPACITY) {
       byte[] encoding = Arrays.copyOfRange(source, offset, offset + recordLength);
       return wrap(hash, encoding, recordLength, words);
@@ -98,6 +104,8 @@ public final class RecordBuffer extends RecordView {
 
   @Override
   public FactRecord toRecord() {
-    return new FactRecord(getHash(), Arrays.copyOf(bytes, length), dictionary);
+    boolean isImmutable = isShared && length == bytes.length;
+    return new FactRecord(
+        getHash(), isImmutable ? bytes : Arrays.copyOf(bytes, length), dictionary);
   }
 }

@@ -1,11 +1,14 @@
 package dev.factd.core.repair.input;
 
-import dev.factd.core.fact.FactRecord;
+import dev.factd.core.fact.Dictionary;
 import dev.factd.core.fact.InputCursor;
-import dev.factd.core.fact.InputRef;
+import dev.factd.core.fact.RecordBuffer;
 import dev.factd.core.memory.HeapBudgets;
+import dev.factd.core.table.ByteReader;
+import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,24 +16,123 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The commits that other nodes' leaders have sent as inputs. The leaders of a node share them, so a
- * version is fetched once. A copy may be stale, and its reader checks its closure at each use.
- * Thread-safe.
+ * version is fetched once. A copy may be stale, and its reader checks its closure at each use. The
+ * copies are in pages of bytes, which a garbage collection need not trace. Thread-safe.
  */
 public final class InputCopies {
-  private static final int STRIPE_COUNT = 8;
-  private static final int OVERHEAD_BYTES = 256;
+  /** The result of {@link #readCopy} for a fact that has no copy. */
+  static final long ABSENT = -1;
 
-  /** The input's leader found {@code record} current at {@code checkedRevision}. */
-  record Copy(InputRef input, FactRecord record, long checkedRevision) {
-    long getByteCount() {
-      return (long) record.getLength() + input.getKey().length + OVERHEAD_BYTES;
+  private static final int STRIPE_COUNT = 8;
+  private static final int MAX_PAGE_BYTES = 16 << 10;
+  private static final int MIN_PAGE_COUNT = 16;
+  // A slot in the map of positions.
+  private static final int OVERHEAD_BYTES = 32;
+  // Bounds the fields of a copy other than its key and its record.
+  private static final int MAX_HEADER_BYTES = 40;
+
+  /**
+   * Each copy is its hash, its checked revision, its key and its record. A large record has a page
+   * to itself, and is in an array that readers share.
+   */
+  private static final class Page {
+    final ByteWriter copies;
+    final byte @Nullable [] largeRecord;
+    long byteCount;
+
+    Page(int capacity, byte @Nullable [] largeRecord) {
+      this.copies = new ByteWriter(capacity);
+      this.largeRecord = largeRecord;
     }
   }
 
-  private static final class Stripe {
-    // Least recently used first.
-    final Long2ObjectLinkedOpenHashMap<Copy> copies = new Long2ObjectLinkedOpenHashMap<>();
+  private final class Stripe {
+    // The page's number in the high half, and the offset after the hash in the low half.
+    final Long2LongOpenHashMap positions = new Long2LongOpenHashMap();
+    // Oldest first.
+    final List<Page> pages = new ArrayList<>();
+    int firstPageNumber;
+    // The page that takes small copies. It is closed once it is in the older half.
+    int openPageNumber = -1;
     long byteCount;
+
+    synchronized long readCopy(InputCursor input, RecordBuffer output) {
+      long position = positions.get(input.getHash());
+      if (position == 0) {
+        return ABSENT;
+      }
+      int pageIndex = (int) (position >>> 32) - firstPageNumber;
+      Page page = pages.get(pageIndex);
+      byte[] bytes = page.copies.getArray();
+      ByteReader reader = new ByteReader(bytes, (int) position);
+      long checkedRevision = reader.readVarint();
+      int keyOffset = reader.skip(reader.readInt());
+      byte[] key = input.getKeyArray();
+      if (!Arrays.equals(bytes, keyOffset, reader.getPosition(), key, 0, input.getKeyLength())) {
+        return ABSENT;
+      }
+      byte[] source = page.largeRecord != null ? page.largeRecord : bytes;
+      int length = page.largeRecord != null ? source.length : reader.readInt();
+      int offset = page.largeRecord != null ? 0 : reader.getPosition();
+      output.copyFrom(input.getHash(), source, offset, length, Dictionary.EMPTY);
+      // A copy that is in use moves to the newest page before its own is dropped.
+      if (pageIndex < pages.size() / 4 && byteCount > getMaxStripeBytes() / 2) {
+        addCopy(
+            input.getHash(),
+            Arrays.copyOf(key, input.getKeyLength()),
+            length == source.length ? source : Arrays.copyOfRange(source, offset, offset + length),
+            checkedRevision);
+      }
+      return checkedRevision;
+    }
+
+    synchronized void addCopy(long hash, byte[] key, byte[] record, long checkedRevision) {
+      long maxBytes = getMaxStripeBytes();
+      int pageBytes = (int) Math.min(MAX_PAGE_BYTES, maxBytes / MIN_PAGE_COUNT);
+      int copyBytes = MAX_HEADER_BYTES + key.length + record.length;
+      boolean isLarge = copyBytes > pageBytes / 4;
+      int index = openPageNumber - firstPageNumber;
+      Page page = index >= pages.size() / 2 && index < pages.size() ? pages.get(index) : null;
+      long addedBytes = OVERHEAD_BYTES;
+      if (isLarge) {
+        page = new Page(MAX_HEADER_BYTES + key.length, record);
+        index = pages.size();
+        pages.add(page);
+        addedBytes += copyBytes + 4L * OVERHEAD_BYTES;
+      } else if (page == null
+          || page.copies.getLength() + copyBytes > page.copies.getArray().length) {
+        page = new Page(pageBytes, null);
+        index = pages.size();
+        openPageNumber = firstPageNumber + index;
+        pages.add(page);
+        addedBytes += pageBytes;
+      }
+      long pageNumber = (long) firstPageNumber + index;
+      positions.put(hash, pageNumber << 32 | page.copies.writeLong(hash).getLength());
+      page.copies.writeVarint(checkedRevision).writeBytes(key);
+      page.copies.writeVarint(isLarge ? 0 : record.length);
+      page.copies.writeRaw(record, 0, isLarge ? 0 : record.length);
+      page.byteCount += addedBytes;
+      byteCount += addedBytes;
+      // The newest copy stays for its reader, whatever its size.
+      while (!pages.getFirst().equals(page) && byteCount > maxBytes) {
+        dropOldestPage();
+      }
+    }
+
+    private void dropOldestPage() {
+      Page page = pages.removeFirst();
+      ByteReader reader = new ByteReader(page.copies.getArray(), 0);
+      while (reader.getPosition() < page.copies.getLength()) {
+        long hash = reader.readLong();
+        positions.remove(hash, (long) firstPageNumber << 32 | reader.getPosition());
+        reader.readVarint();
+        reader.skip(reader.readInt());
+        reader.skip(reader.readInt());
+      }
+      firstPageNumber++;
+      byteCount -= page.byteCount;
+    }
   }
 
   private final List<Stripe> stripes = Stream.generate(Stripe::new).limit(STRIPE_COUNT).toList();
@@ -40,33 +142,18 @@ public final class InputCopies {
     this.budgets = budgets;
   }
 
-  @Nullable Copy find(InputCursor input) {
-    Stripe stripe = getStripe(input.getHash());
-    Copy copy;
-    synchronized (stripe) {
-      copy = stripe.copies.getAndMoveToLast(input.getHash());
-    }
-    if (copy == null) {
-      return null;
-    }
-    byte[] key = copy.input().getKey();
-    return Arrays.equals(key, 0, key.length, input.getKeyArray(), 0, input.getKeyLength())
-        ? copy
-        : null;
+  /** Returns a revision at which the input's leader found the copy current, or {@link #ABSENT}. */
+  long readCopy(InputCursor input, RecordBuffer output) {
+    return getStripe(input.getHash()).readCopy(input, output);
   }
 
-  void add(Copy copy) {
-    long hash = copy.input().getHash();
-    long maxBytes = budgets.getMaxInputCopyBytes() / STRIPE_COUNT;
-    Stripe stripe = getStripe(hash);
-    synchronized (stripe) {
-      Copy replaced = stripe.copies.putAndMoveToLast(hash, copy);
-      stripe.byteCount += copy.getByteCount() - (replaced == null ? 0 : replaced.getByteCount());
-      // The newest copy stays for its reader, whatever its size.
-      while (stripe.copies.size() > 1 && stripe.byteCount > maxBytes) {
-        stripe.byteCount -= stripe.copies.removeFirst().getByteCount();
-      }
-    }
+  /** The caller must not modify {@code record} afterwards. */
+  void addCopy(long hash, byte[] key, byte[] record, long checkedRevision) {
+    getStripe(hash).addCopy(hash, key, record, checkedRevision);
+  }
+
+  private long getMaxStripeBytes() {
+    return budgets.getMaxInputCopyBytes() / STRIPE_COUNT;
   }
 
   private Stripe getStripe(long hash) {

@@ -110,13 +110,13 @@ public final class InputResolver {
     if (refusal != null && term.loop().getNanoTime() - refusal.endNanos() < 0) {
       throw refusal.exception();
     }
-    InputCopies.Copy copy = router.getInputCopies().find(input);
+    long checkedRevision = router.getInputCopies().readCopy(input, localCopy);
     // Another shard may have received the copy, so this one may lack its segments.
-    return copy != null
-            && term.store().isCurrent(copy.record())
-            && !term.evidence().hasDroppedTombstonesAfter(copy.checkedRevision())
-            && importSegments(copy.record().getListedClosure(), _ -> null, false)
-        ? resolved.setFact(input, copy.record())
+    return checkedRevision != InputCopies.ABSENT
+            && term.store().isCurrent(localCopy)
+            && !term.evidence().hasDroppedTombstonesAfter(checkedRevision)
+            && importSegments(localCopy.getListedClosure(), _ -> null, false)
+        ? resolved.setFact(input, localCopy)
         : null;
   }
 
@@ -129,9 +129,10 @@ public final class InputResolver {
     if (source != null && record != null) {
       action.accept(record, source.getSegments());
     }
-    InputCopies.Copy copy = router.getInputCopies().find(new InputCursor().moveTo(input));
-    if (copy != null) {
-      action.accept(copy.record(), term.store().getSegments());
+    RecordBuffer copy = new RecordBuffer();
+    if (router.getInputCopies().readCopy(new InputCursor().moveTo(input), copy)
+        != InputCopies.ABSENT) {
+      action.accept(copy.toRecord(), term.store().getSegments());
     }
   }
 
@@ -165,7 +166,9 @@ public final class InputResolver {
     } catch (ImportRefusedException e) {
       refusals.put(input.getHash(), new Refusal(e, now + IMPORT_RETRY_NANOS));
     }
-    router.getInputCopies().add(new InputCopies.Copy(input, record, message.getRevision()));
+    router
+        .getInputCopies()
+        .addCopy(input.getHash(), input.getKey(), record.getBytes(), message.getRevision());
   }
 
   /** Logs a segment unless this shard has it. */
