@@ -20,8 +20,8 @@ import java.util.concurrent.TimeoutException;
 
 /** The initial load, through the define, claim and commit path. Runs on the run's thread. */
 final class GraphLoader {
-  /** Stale facts are on their leader's heap, and the slowest node would collect millions. */
-  private static final long MAX_STALE_COUNT_PER_SHARD = 40_000;
+  /** Bounds the memory of the stale facts, which the slowest shard would otherwise collect. */
+  private static final long MAX_STALE_COUNT_PER_SHARD = 200_000;
 
   private final Map<Integer, Long> staleCountsByShard = new HashMap<>();
   private final Run run;

@@ -14,6 +14,7 @@ import dev.factd.protocol.Outcome;
 import dev.factd.protocol.Topology;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WriteRequest;
+import dev.factd.simulation.client.Worker;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
@@ -287,6 +288,36 @@ class MemoryAdmissionTest {
       context.runFor(15_000);
 
       assertThat(peakUtilization).isLessThan(1);
+      assertThat(getStaleCount(context)).isZero();
+    }
+  }
+
+  @Test
+  void fullNodeFindsFewStaleFactsAndStillDeletes() {
+    try (TestCluster context = new TestCluster(13)) {
+      context.putEvidence("rate", 11);
+      context.waitFor(startDefines(context, 0, 2_000, createProgram(0)));
+      Worker worker = context.startWorker();
+      context.waitUntil(() -> getStaleCount(context) == 0);
+      worker.setBroken(true);
+      var leaderNode = context.cluster.getNode(TestCluster.SHARD_LEADER);
+      leaderNode.setMemoryModel(_ -> MemoryLimitsTest.createLimit(97_000_000, 100_000_000));
+      context.runFor(500);
+
+      context.putEvidence("rate", 12);
+      context.runFor(2_000);
+      context.deleteFact("quote/0");
+      context.runFor(500);
+
+      assertThat(getStaleCount(context)).isBetween(1_000L, 1_500L);
+      assertThat(context.getStatus(TestCluster.SHARD_LEADER).getShards(0).getFactCount())
+          .isEqualTo(1_999);
+      assertThat(context.lookupFact(0, "quote/1").getStatus())
+          .isNotEqualTo(FactStatus.FACT_STATUS_VALID);
+
+      leaderNode.setMemoryModel(_ -> MemoryLimitsTest.createLimit(50_000_000, 100_000_000));
+      worker.setBroken(false);
+      context.runFor(10_000);
       assertThat(getStaleCount(context)).isZero();
     }
   }
