@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * commits their results. It runs on the shard loop.
  */
 public final class ShardRepairs {
+  private static final int MIN_STORM_GROWTH_PER_TICK = 1024;
   private static final int TICKS_PER_LEASE_CHECK = 5;
   private static final int NEARLY_IDLE_TASK_COUNT = 100;
 
@@ -254,8 +255,10 @@ public final class ShardRepairs {
     if (!finder.isScanning() && !term.store().getSplitState().isHandingOff()) {
       watermark.advance(finder.getProcessedRevision(), now);
     }
-    // During a search, most dependents would wait for inputs that are not even found yet.
-    queue.startInterval(finder.hasWork() ? 0 : leases.getCount());
+    // Until a storm is found, most dependents would wait for inputs that have no repair yet.
+    boolean isFindingStorm =
+        finder.hasWork() && staleFacts.getCount() - staleCount >= MIN_STORM_GROWTH_PER_TICK;
+    queue.startInterval(isFindingStorm ? 0 : leases.getCount());
     scheduler.requestStep();
     causes.dropExpiredCauses(now);
     RepairReport.Builder report = causes.createReport(now);
