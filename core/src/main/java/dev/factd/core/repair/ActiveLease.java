@@ -1,10 +1,12 @@
 package dev.factd.core.repair;
 
 import dev.factd.core.fact.ClosureBuilder;
+import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.worker.Offer;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ReadRequest;
+import dev.factd.protocol.WorkResponse;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +103,17 @@ final class ActiveLease {
     pendingRead = null;
     read.closeWait();
     return read.request;
+  }
+
+  /** Asks the worker to run this lease ahead of those that it has prefetched. */
+  void sendPromotion(LeaderTerm term) {
+    WorkResponse.Builder response = WorkResponse.newBuilder();
+    response
+        .addPromotionsBuilder()
+        .setShard(term.shard())
+        .setTerm(term.number())
+        .setCounter(counter);
+    offer.getSession().sink.sendResponse(response.build());
   }
 
   void refusePendingRead(Outcome cause) {

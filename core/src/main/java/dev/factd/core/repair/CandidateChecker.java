@@ -114,7 +114,7 @@ final class CandidateChecker {
     causes.recordChange(changedHash, task.cause);
     waits.recordChange(task);
     // Writes to the task's own cause are held instead.
-    if (task.state == Task.State.LEASED && changedHash != task.cause.keyHash) {
+    if (changedHash != task.cause.keyHash) {
       leases.preemptIfSuperseded(task);
     }
     return true;

@@ -14,6 +14,7 @@ import dev.factd.core.wire.InputStatus;
 import dev.factd.core.wire.InputUpdate;
 import dev.factd.core.wire.RunOutcome;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /** Describes a stale fact to its readers. A task and its status row have the same description. */
 final class InputDescriber implements InputPublisher.Repairs {
@@ -29,7 +30,6 @@ final class InputDescriber implements InputPublisher.Repairs {
   private final StatusRows rows;
   private final InputWaits waits;
   private final CycleDetector cycles;
-  private final StallDetector stalls;
   private final ClosureBuilder builder = new ClosureBuilder();
 
   InputDescriber(
@@ -38,8 +38,7 @@ final class InputDescriber implements InputPublisher.Repairs {
       TaskTable tasks,
       Backlog backlog,
       InputWaits waits,
-      CycleDetector cycles,
-      StallDetector stalls) {
+      CycleDetector cycles) {
     this.term = term;
     this.staleFacts = staleFacts;
     this.tasks = tasks;
@@ -47,7 +46,11 @@ final class InputDescriber implements InputPublisher.Repairs {
     this.rows = backlog.getRows();
     this.waits = waits;
     this.cycles = cycles;
-    this.stalls = stalls;
+  }
+
+  @Override
+  public void drainStatusChanges(LongConsumer consumer) {
+    tasks.drainStatusChanges(consumer);
   }
 
   @Override
@@ -97,7 +100,7 @@ final class InputDescriber implements InputPublisher.Repairs {
     Attempt attempt = task.attempt;
     if (attempt != null && attempt.failure != null) {
       setFailure(record, attempt.failure, !attempt.requestedInputs.isEmpty(), update);
-    } else if (!task.isActive || task.isTooSlow() || stalls.isStalled(task)) {
+    } else if (!task.isActive || task.isTooSlow() || tasks.isStalled(task)) {
       update
           .setStatus(InputStatus.INPUT_STATUS_BLOCKED)
           .setUndefinedFactHash(
@@ -128,7 +131,7 @@ final class InputDescriber implements InputPublisher.Repairs {
           .setUndefinedFactHash(outcome.getUndefinedFactHash());
     } else if (key.state() == RowList.State.NO_WORKER
         || key.state() == RowList.State.BACKOFF
-        || stalls.isStalled(key.function())) {
+        || tasks.isStalled(key.function())) {
       update.setStatus(InputStatus.INPUT_STATUS_BLOCKED);
     } else {
       return;

@@ -15,11 +15,9 @@ import dev.factd.core.root.RootRecord;
 import dev.factd.core.wire.InputStatus;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +58,6 @@ final class InputWaits {
   private final InputSubscriber subscriber;
   private final TaskTimers timers;
   private final EvidenceTable evidence;
-  private final Set<Task> tasksWithUndefinedInput = new HashSet<>();
   private final InputMerger merger;
   private final OutcomeLog outcomes;
   private final TaskWindow window;
@@ -170,9 +167,11 @@ final class InputWaits {
         count > 0 && budget > 0 && !changedBatches.isEmpty();
         count--) {
       Task task = changedBatches.removeFirst();
-      budget -= Objects.requireNonNull(task.attempt).requestedInputs.size();
-      Objects.requireNonNull(task.inputWait).removeBatchListener();
-      advanceWait(task);
+      if (task.inputWait != null && task.attempt != null) {
+        budget -= task.attempt.requestedInputs.size();
+        task.inputWait.removeBatchListener();
+        advanceWait(task);
+      }
     }
   }
 
@@ -234,11 +233,6 @@ final class InputWaits {
     task.isWaitUnsettled = !isConfirmed || task.hasRecheckTimer || changedBatches.contains(task);
     if (blocker != null) {
       tasks.setActive(task, !(blocker.isBlocked() && isConfirmed) && task.getFailure() == null);
-      if (task.hasUndefinedInput()) {
-        tasksWithUndefinedInput.add(task);
-      } else {
-        tasksWithUndefinedInput.remove(task);
-      }
     } else if (wait.areAllDelivered()) {
       task.hasReceivedInputs = !task.isWaitPartial;
       task.waitCount -=
@@ -406,12 +400,6 @@ final class InputWaits {
             || row.key().equals(input.getRef().copyKey()));
   }
 
-  /** Call when a task stops WAITING. */
-  void onWaitEnd(Task task) {
-    changedBatches.remove(task);
-    tasksWithUndefinedInput.remove(task);
-  }
-
   static boolean isNeeded(Task task, RequestedInput input) {
     return !input.isBlocked() || task.requiresInput(input.getRef().getHash());
   }
@@ -420,9 +408,5 @@ final class InputWaits {
   void skipMissingInputs(Task task) {
     task.waitCount = MAX_WAIT_COUNT;
     tasks.enqueue(task, true);
-  }
-
-  int countTasksWithUndefinedInput() {
-    return tasksWithUndefinedInput.size();
   }
 }

@@ -77,6 +77,12 @@ final class LeaseHistory {
   private boolean isPinned;
   private long pinEndNanos;
 
+  void clearMisses() {
+    missCount = 0;
+    hasLostWork = false;
+    isTooSlow = false;
+  }
+
   /** Keeps the task in the window until {@code endNanos}. */
   void pinUntil(long endNanos) {
     isPinned = true;

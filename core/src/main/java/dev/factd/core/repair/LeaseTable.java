@@ -19,11 +19,8 @@ import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.ProtoFields;
 import dev.factd.protocol.Lease;
 import dev.factd.protocol.Outcome;
-import dev.factd.protocol.Promotion;
-import dev.factd.protocol.WorkResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +46,7 @@ final class LeaseTable {
 
   private final LeaderTerm term;
   private final TaskTable tasks;
+  private final StarvedTasks starvedTasks;
   private final WorkerPool workers;
   private final CrashBackoff crashBackoff;
   private final RunAdmission runAdmission;
@@ -64,12 +62,14 @@ final class LeaseTable {
   LeaseTable(
       LeaderTerm term,
       TaskTable tasks,
+      StarvedTasks starvedTasks,
       WorkerPool workers,
       CrashBackoff crashBackoff,
       RunAdmission runAdmission,
       HeapBudgets budgets) {
     this.term = term;
     this.tasks = tasks;
+    this.starvedTasks = starvedTasks;
     this.workers = workers;
     this.crashBackoff = crashBackoff;
     this.runAdmission = runAdmission;
@@ -155,7 +155,7 @@ final class LeaseTable {
     lease.slots = workers.addLease(offer, inputs.getMessage(), task.isAwaited, now);
     // The result reads it again, with the other records of its batch.
     task.record = null;
-    task.leaseCounter = lease.counter;
+    task.lease = lease;
     task.waitCount = 0;
     tasks.setState(task, Task.State.LEASED);
   }
@@ -174,26 +174,6 @@ final class LeaseTable {
         message, Lease.NEEDS_START_CONFIRMATION_FIELD_NUMBER, lease.needsStartConfirmation);
   }
 
-  /** Returns the lease of a LEASED task. */
-  ActiveLease getLease(Task task) {
-    return Objects.requireNonNull(leases.get(task.leaseCounter));
-  }
-
-  /** Returns the worker of a LEASED task. */
-  WorkerSession getWorker(Task task) {
-    return getLease(task).offer.getSession();
-  }
-
-  /** Asks the worker to run the task's lease ahead of those that it has prefetched. */
-  void promote(Task task) {
-    Promotion.Builder promotion =
-        Promotion.newBuilder()
-            .setShard(term.shard())
-            .setTerm(term.number())
-            .setCounter(task.leaseCounter);
-    getWorker(task).sink.sendResponse(WorkResponse.newBuilder().addPromotions(promotion).build());
-  }
-
   /** Consumes a lease. The caller decides the task's next state. */
   void end(ActiveLease lease, @Nullable Outcome cause) {
     if (lease.isCrashSuspect) {
@@ -204,6 +184,7 @@ final class LeaseTable {
 
   private void remove(ActiveLease lease, @Nullable Outcome cause) {
     leases.remove(lease.counter);
+    lease.task.lease = null;
     workers.removeLease(lease.offer, lease.slots);
     lease.addAttachedBytes(-lease.attachedBytes);
     addHeapBytes(lease, -lease.heapBytes);
@@ -283,7 +264,7 @@ final class LeaseTable {
     Task task = lease.task;
     tasks.setHints(task, computation.getInputRefs());
     if (lease.isSuperseded || !tasks.isCurrent(computation)) {
-      tasks.recordSupersededRun(task, StaleFinder.UNKNOWN_KEY);
+      starvedTasks.recordSupersededRun(task, StaleFinder.UNKNOWN_KEY);
       release(lease, cause);
       return;
     }
@@ -308,8 +289,8 @@ final class LeaseTable {
 
   /** Ends the task of a fact whose definition has changed, and its lease if it has one. */
   void cancelTask(Task task) {
-    if (task.state == Task.State.LEASED) {
-      end(getLease(task), Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
+    if (task.lease != null) {
+      end(task.lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
     }
     tasks.remove(task);
   }
@@ -320,11 +301,12 @@ final class LeaseTable {
    * and a task has at most one such run. See journal/dynamic-graphs.md.
    */
   void preemptIfSuperseded(Task task) {
-    if (task.function.getMeanComputeNanos() < MIN_PREEMPTED_COMPUTE_NANOS
+    ActiveLease lease = task.lease;
+    if (lease == null
+        || task.function.getMeanComputeNanos() < MIN_PREEMPTED_COMPUTE_NANOS
         || !task.function.hasReturned()) {
       return;
     }
-    ActiveLease lease = getLease(task);
     LeaseHistory history = task.getOrCreateHistory();
     if (history.preemptedCounter == 0
         && history.preemptionCount < MAX_PREEMPTION_COUNT

@@ -32,7 +32,6 @@ public final class RepairDescriber {
 
   private final LeaderTerm term;
   private final TaskTable tasks;
-  private final LeaseTable leases;
   private final Backlog backlog;
   private final StatusRows rows;
   private final ParkedFacts parkedFacts;
@@ -42,13 +41,11 @@ public final class RepairDescriber {
   RepairDescriber(
       LeaderTerm term,
       TaskTable tasks,
-      LeaseTable leases,
       Backlog backlog,
       ParkedFacts parkedFacts,
       InputSubscriber subscriber) {
     this.term = term;
     this.tasks = tasks;
-    this.leases = leases;
     this.backlog = backlog;
     this.rows = backlog.getRows();
     this.parkedFacts = parkedFacts;
@@ -77,8 +74,8 @@ public final class RepairDescriber {
           row != RowTable.NO_ROW && rows.hasFlag(row, StatusRows.UNLOGGED_RUNS));
     }
     builder.addClosure(task.reads);
-    if (task.state == Task.State.LEASED) {
-      leases.getLease(task).computation.addTo(builder);
+    if (task.lease != null) {
+      task.lease.computation.addTo(builder);
     }
     return RunReads.of(builder.takeClosure(), task.areReadsIncomplete, task.mayHaveUnloggedRuns);
   }
@@ -152,9 +149,9 @@ public final class RepairDescriber {
   private RepairView.Repair describeTask(Task task, String blockingSubscription) {
     List<String> waitsFor = new ArrayList<>();
     RepairState state = RepairState.REPAIR_STATE_QUEUED;
-    if (task.state == Task.State.LEASED) {
+    if (task.lease != null) {
       state = RepairState.REPAIR_STATE_LEASED;
-      waitsFor.add(leases.getWorker(task).hello.getWorkerName());
+      waitsFor.add(task.lease.offer.getSession().hello.getWorkerName());
     } else if (!blockingSubscription.isEmpty()) {
       state = RepairState.REPAIR_STATE_OUTBOX_FULL;
       waitsFor.add(blockingSubscription);

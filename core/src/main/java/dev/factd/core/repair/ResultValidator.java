@@ -36,6 +36,7 @@ final class ResultValidator {
   private final LeaderTerm term;
   private final TaskTable tasks;
   private final LeaseTable leases;
+  private final StarvedTasks starvedTasks;
   private final WorkerPool workers;
   private final CommitWriter commits;
 
@@ -47,11 +48,13 @@ final class ResultValidator {
       LeaderTerm term,
       TaskTable tasks,
       LeaseTable leases,
+      StarvedTasks starvedTasks,
       WorkerPool workers,
       CommitWriter commits) {
     this.term = term;
     this.tasks = tasks;
     this.leases = leases;
+    this.starvedTasks = starvedTasks;
     this.workers = workers;
     this.commits = commits;
   }
@@ -279,7 +282,7 @@ final class ResultValidator {
       }
       default -> {
         tasks.setHints(task, computation.getInputRefs());
-        tasks.recordSupersededRun(
+        starvedTasks.recordSupersededRun(
             task,
             lease.isSuperseded ? StaleFinder.UNKNOWN_KEY : commits.findChangedKey(computation));
         task.getOrCreateHistory().supersededRunNanos = now - lease.grantedNanos;

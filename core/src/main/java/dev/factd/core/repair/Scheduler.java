@@ -45,7 +45,8 @@ final class Scheduler {
       TaskLoader loader,
       WorkerPool workers,
       LeaseTable leases,
-      TaskStarter starter) {
+      TaskStarter starter,
+      CoalescedTask step) {
     this.term = term;
     this.host = host;
     this.queue = queue;
@@ -53,7 +54,7 @@ final class Scheduler {
     this.workers = workers;
     this.leases = leases;
     this.starter = starter;
-    this.step = new CoalescedTask(term.loop(), this::runStep);
+    this.step = step;
     this.confirmedNanos = term.loop().getNanoTime() - MAX_CONFIRMATION_AGE_NANOS;
   }
 
@@ -83,7 +84,8 @@ final class Scheduler {
     requestStep();
   }
 
-  private void runStep() {
+  /** Only {@code step} calls it. */
+  void runStep() {
     long now = term.loop().getNanoTime();
     long maxLeaseBytes = host.getMemoryAdmission().getBudgets().getMaxLeaseBytes();
     int count = 0;

@@ -1,5 +1,6 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.memory.HeapBudgets;
@@ -30,7 +31,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The repair engine of one shard in one term of leadership. It finds stale facts, leases them and
- * commits their results. It runs on the shard loop.
+ * commits their results. It runs on the shard loop. A repair passes these stages:
+ *
+ * <ol>
+ *   <li>Find: {@link StaleFinder} turns a change into candidates, {@link CandidateChecker} reads
+ *       them, and {@link StaleFacts} gives each stale one a row in the {@link Backlog}.
+ *   <li>Order: the {@link Scheduler} takes the next rows from the {@link TaskQueue}, and {@link
+ *       TaskLoader} turns them into tasks.
+ *   <li>Resolve inputs: {@link TaskStarter} reads them. A task that lacks one goes through {@link
+ *       InputWaits} back to the queue.
+ *   <li>Lease: {@link LeaseTable} sends the task to a worker, and {@link LeaseReads} serves its
+ *       reads.
+ *   <li>Validate and append: {@link ResultValidator}, {@link CommitRule} and {@link CommitWriter}.
+ *   <li>Announce: once the commit has applied, {@link InputPublisher} sends it to waiting readers.
+ * </ol>
  */
 public final class ShardRepairs {
   private static final int MIN_STORM_GROWTH_PER_TICK = 1024;
@@ -78,30 +92,24 @@ public final class ShardRepairs {
   public ShardRepairs(LeaderTerm term, RepairHost host, CrashBackoff crashBackoff) {
     this.term = term;
     this.host = host;
-    Callbacks callbacks = new Callbacks();
+    CoalescedTask schedulerStep = new CoalescedTask(term.loop(), this::runScheduler);
+    CoalescedTask publication = new CoalescedTask(term.loop(), this::runPublisher);
     HeapBudgets budgets = host.getMemoryAdmission().getBudgets();
     LongSupplier windowSize = budgets::getTaskShare;
-    queue = new TaskQueue(callbacks::onTaskQueued);
+    queue = new TaskQueue(schedulerStep);
     index = new DependencyIndex(term);
     causes = new CauseTable(term, windowSize);
     watermark = new RepairWatermark(term.log());
-    workers = new WorkerPool(term, host::getShardCount, callbacks::onWorkersChange);
+    workers = new WorkerPool(term, host::getShardCount, this::onWorkersChange);
     RunAdmission runAdmission = new RunAdmission(host.getMemoryAdmission());
     tracker = new ReadTracker(term, index, runAdmission);
     OutcomeLog outcomes = new OutcomeLog(term, runAdmission);
-    tasks =
-        new TaskTable(
-            term,
-            causes,
-            watermark,
-            queue,
-            tracker,
-            outcomes,
-            host.getMemoryAdmission(),
-            callbacks);
-    leases = new LeaseTable(term, tasks, workers, crashBackoff, runAdmission, budgets);
-    finder = new StaleFinder(term, index);
+    tasks = new TaskTable(term, causes, watermark, queue, tracker, outcomes, host, publication);
     InputResolver resolver = new InputResolver(term, host, index, host.getMemoryAdmission());
+    starvedTasks = new StarvedTasks(term, tasks, causes, resolver, host::getShardCount);
+    leases =
+        new LeaseTable(term, tasks, starvedTasks, workers, crashBackoff, runAdmission, budgets);
+    finder = new StaleFinder(term, index);
     subscriber = new InputSubscriber(term, host, resolver, budgets);
     backlog = new Backlog(causes, watermark, queue, subscriber.getWatches(), windowSize);
     TaskLoader loader = new TaskLoader(term, backlog, tasks, queue, resolver, windowSize);
@@ -114,9 +122,6 @@ public final class ShardRepairs {
         new StaleFacts(
             term, causes, workers.getFunctions(), tasks, backlog, loader, window, parkedFacts);
     definitions = new Definitions(term, host, tasks, staleFacts, leases);
-    StallDetector stalls = new StallDetector(host, leases);
-    starvedTasks =
-        new StarvedTasks(term, tasks, leases, resolver, host::getShardCount, stalls::isStalled);
     checker =
         new CandidateChecker(
             term,
@@ -129,17 +134,18 @@ public final class ShardRepairs {
             leases,
             starvedTasks,
             host.getMemoryAdmission());
-    cycles = new CycleDetector(term, host, tasks, waits, parkedFacts, callbacks::hasReaders);
+    cycles = new CycleDetector(term, host, tasks, waits, parkedFacts, this::hasReaders);
     publisher =
         new InputPublisher(
             term,
             host,
             host,
-            new InputDescriber(term, staleFacts, tasks, backlog, waits, cycles, stalls));
-    describer = new RepairDescriber(term, tasks, leases, backlog, parkedFacts, subscriber);
+            new InputDescriber(term, staleFacts, tasks, backlog, waits, cycles),
+            publication);
+    describer = new RepairDescriber(term, tasks, backlog, parkedFacts, subscriber);
     reads = new LeaseReads(term, tasks, leases, resolver, subscriber, runAdmission);
     commits = new CommitWriter(term, index, host.getMemoryAdmission());
-    results = new ResultValidator(term, tasks, leases, workers, commits);
+    results = new ResultValidator(term, tasks, leases, starvedTasks, workers, commits);
     starter =
         new TaskStarter(
             term,
@@ -150,63 +156,33 @@ public final class ShardRepairs {
             resolver,
             waits,
             cycles,
+            starvedTasks,
             workers,
             leases,
             commits);
-    scheduler = new Scheduler(term, host, queue, loader, workers, leases, starter);
+    scheduler = new Scheduler(term, host, queue, loader, workers, leases, starter, schedulerStep);
     sweeper = new Sweeper(term, host, finder, definitions, tasks, staleFacts, leases);
     segmentCollector = new SegmentCollector(term, index, tracker);
   }
 
-  /** Passes the events of each part on to the parts that are built on it. */
-  private final class Callbacks implements TaskTable.Listener {
+  private void runScheduler() {
+    scheduler.runStep();
+  }
 
-    boolean hasReaders(long factHash) {
-      return publisher.hasReaders(factHash);
-    }
+  private void runPublisher() {
+    publisher.publishChanges();
+  }
 
-    void onWorkersChange(FunctionState function) {
-      if (function.getWorkerCount() > 0) {
-        tasks.onWorkerAvailable(function);
-        backlog.onWorkerAvailable(function);
-      }
-      scheduler.requestStep();
-    }
+  private boolean hasReaders(long factHash) {
+    return publisher.hasReaders(factHash);
+  }
 
-    @Override
-    public int getReadCount(long factHash) {
-      return host.getReadCount(factHash);
+  private void onWorkersChange(FunctionState function) {
+    if (function.getWorkerCount() == 1) {
+      tasks.onWorkerAvailable(function);
+      backlog.onWorkerAvailable(function);
     }
-
-    @Override
-    public void onTaskQueued() {
-      scheduler.requestStep();
-    }
-
-    @Override
-    public void onStatusChange(long factHash) {
-      publisher.onStatusChange(factHash);
-    }
-
-    @Override
-    public void onLeaseAwaited(Task task) {
-      leases.promote(task);
-    }
-
-    @Override
-    public void onWaitEnd(Task task) {
-      waits.onWaitEnd(task);
-    }
-
-    @Override
-    public void onMiss(Task task) {
-      starvedTasks.recordMiss(task);
-    }
-
-    @Override
-    public void onMissesCleared(Task task) {
-      starvedTasks.clearMisses(task);
-    }
+    scheduler.requestStep();
   }
 
   public Definitions getDefinitions() {
@@ -262,7 +238,7 @@ public final class ShardRepairs {
     scheduler.requestStep();
     causes.dropExpiredCauses(now);
     RepairReport.Builder report = causes.createReport(now);
-    starvedTasks.tick(now, report);
+    starvedTasks.tick(now, leases, report);
     if ((report.getRunningKeyHashesCount() > 0 || report.hasClosureHold())
         && !host.isOutboxFull()) {
       host.sendRepairReport(report.build());
@@ -492,7 +468,7 @@ public final class ShardRepairs {
         .setLeaseCount(leases.getCount())
         .setCutoffCount(starter.getCutoffCount())
         .setUndefinedInputCount(
-            waits.countTasksWithUndefinedInput()
+            tasks.getIdleTasks().stream().filter(Task::hasUndefinedInput).count()
                 + backlog.getRows().countRowsWithFlag(StatusRows.INPUT_UNDEFINED));
     commits.fillStatus(status);
     causes.fillStatus(status);

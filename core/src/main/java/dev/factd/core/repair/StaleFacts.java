@@ -290,7 +290,7 @@ final class StaleFacts {
     if (key.state() == State.NO_WORKER) {
       tasks.waitForWorker(task);
     } else if (key.state() == State.GUARDED) {
-      tasks.waitForGuard(task);
+      tasks.setState(task, Task.State.GUARDED);
     } else if (key.state() == State.BACKOFF && task.attempt != null) {
       tasks.backOffUntil(task, key.dueNanos());
     } else {

@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,11 +84,9 @@ final class StarvedTasks {
 
   private final LeaderTerm term;
   private final TaskTable tasks;
-  private final LeaseTable leases;
+  private final CauseTable causes;
   private final InputResolver resolver;
   private final HeldKeys heldKeys;
-  // No hold helps a stalled task.
-  private final Predicate<Task> isStalled;
   // The next to be protected is first.
   private final SequencedSet<Task> unprotectedTasks = new ReferenceLinkedOpenHashSet<>();
   private final Map<Task, Protection> protections = new LinkedHashMap<>();
@@ -102,15 +99,13 @@ final class StarvedTasks {
   StarvedTasks(
       LeaderTerm term,
       TaskTable tasks,
-      LeaseTable leases,
+      CauseTable causes,
       InputResolver resolver,
-      IntSupplier shardCount,
-      Predicate<Task> isStalled) {
+      IntSupplier shardCount) {
     this.term = term;
     this.tasks = tasks;
-    this.leases = leases;
+    this.causes = causes;
     this.resolver = resolver;
-    this.isStalled = isStalled;
     this.reportedNanos = term.loop().getNanoTime();
     this.heldKeys = new HeldKeys(shardCount, reportedNanos);
   }
@@ -149,6 +144,18 @@ final class StarvedTasks {
     return ++history.burstChangeCount;
   }
 
+  /** Returns the time until the long hold of the starved facts ends. It is negative afterwards. */
+  long getRemainingHoldNanos(long now) {
+    return causes.getLongHoldEndNanos() - now;
+  }
+
+  /** The task's result was rejected, because {@code changedHash} had changed. */
+  void recordSupersededRun(Task task, long changedHash) {
+    task.getOrCreateHistory().preemptionCount = 0;
+    causes.recordChange(changedHash, task.cause);
+    recordMiss(task);
+  }
+
   /** A change has superseded the task's run, or the inputs for which it waited. */
   void recordMiss(Task task) {
     task.getOrCreateHistory().hasLostWork = true;
@@ -156,7 +163,7 @@ final class StarvedTasks {
   }
 
   private void countMiss(Task task, long startNanos) {
-    if (isStalled.test(task)) {
+    if (tasks.isStalled(task)) {
       clearMisses(task);
       return;
     }
@@ -181,12 +188,9 @@ final class StarvedTasks {
     }
   }
 
-  /** Call when the task has ended or is blocked. */
-  void clearMisses(Task task) {
-    LeaseHistory history = task.getOrCreateHistory();
-    history.missCount = 0;
-    history.hasLostWork = false;
-    history.isTooSlow = false;
+  /** No hold helps a task that has ended, or is blocked or stalled. */
+  private void clearMisses(Task task) {
+    task.getOrCreateHistory().clearMisses();
     unprotectedTasks.remove(task);
     tooSlowTasks.remove(task);
     endProtection(task);
@@ -199,7 +203,7 @@ final class StarvedTasks {
         heldKeys.removeClosure(protection.keys);
         hasChanged = true;
       }
-      // The task may be changing its state, which a change of its priority must not interrupt.
+      // The caller may be changing the task's state, which a new priority must not interrupt.
       if (protection.hasPriority) {
         formerlyProtected.add(task.hash);
       }
@@ -207,19 +211,20 @@ final class StarvedTasks {
   }
 
   /** Starts and ends protections, and adds the keys to hold to {@code report} if that is due. */
-  void tick(long now, RepairReport.Builder report) {
+  void tick(long now, LeaseTable leases, RepairReport.Builder report) {
+    tasks.drainFormerlyStarvedTasks(this::clearMisses);
     formerlyProtected.forEach((long hash) -> tasks.updateWaiterCount(hash, -1));
     formerlyProtected.clear();
     if (now - reportedNanos < REPORT_DELAY_NANOS_PER_KEY * hold.getKeyHashesCount()) {
       return;
     }
-    prioritizeOverdueTasks(now);
+    prioritizeOverdueTasks(leases.getCount(), now);
     int keyCount = 0;
     for (Task task : List.copyOf(protections.keySet())) {
-      keyCount += updateProtection(task, keyCount < ClosureKeys.MAX_COUNT, now);
+      keyCount += updateProtection(task, leases, keyCount < ClosureKeys.MAX_COUNT, now);
     }
     if (keyCount < ClosureKeys.MAX_COUNT && !unprotectedTasks.isEmpty()) {
-      startProtections(now);
+      startProtections(leases.getCount(), now);
     }
     if (hasChanged) {
       hold =
@@ -237,7 +242,7 @@ final class StarvedTasks {
     }
   }
 
-  private void startProtections(long now) {
+  private void startProtections(int leaseCount, long now) {
     long newCount =
         protections.values().stream()
             .filter(
@@ -247,7 +252,7 @@ final class StarvedTasks {
     while (protections.size() < MAX_PROTECTED_COUNT && !unprotectedTasks.isEmpty()) {
       Task task = unprotectedTasks.getFirst();
       boolean isOverdue = now - task.getOrCreateHistory().firstMissNanos >= MAX_UNPROTECTED_NANOS;
-      boolean hasTurn = newCount++ <= leases.getCount() / LEASES_PER_NEW_PROTECTION;
+      boolean hasTurn = newCount++ <= leaseCount / LEASES_PER_NEW_PROTECTION;
       if (!hasTurn && !isOverdue) {
         return;
       }
@@ -272,8 +277,8 @@ final class StarvedTasks {
   }
 
   /** Gives priority to the oldest tasks that a hold alone has not helped, a few at a time. */
-  private void prioritizeOverdueTasks(long now) {
-    int freeCount = Math.max(MIN_OVERDUE_PRIORITY_COUNT, leases.getCount());
+  private void prioritizeOverdueTasks(int leaseCount, long now) {
+    int freeCount = Math.max(MIN_OVERDUE_PRIORITY_COUNT, leaseCount);
     for (Map.Entry<Task, Protection> entry : protections.entrySet()) {
       Protection protection = entry.getValue();
       if (protection.isOverdue
@@ -292,8 +297,8 @@ final class StarvedTasks {
   }
 
   /** Returns the number of keys that are held for the task. */
-  private int updateProtection(Task task, boolean mayAddClosure, long now) {
-    if (isStalled.test(task)) {
+  private int updateProtection(Task task, LeaseTable leases, boolean mayAddClosure, long now) {
+    if (tasks.isStalled(task)) {
       clearMisses(task);
       return 0;
     }
@@ -323,9 +328,7 @@ final class StarvedTasks {
       int previousCount = keys.getHashes().size();
       collectKeys(task, keys);
       hasChanged |= keys.getHashes().size() > previousCount;
-      if (task.state == Task.State.LEASED) {
-        leases.preemptIfSuperseded(task);
-      }
+      leases.preemptIfSuperseded(task);
     }
     return keys.getHashes().size();
   }
@@ -345,6 +348,7 @@ final class StarvedTasks {
   }
 
   void fillStatus(LeaderStatus.Builder status) {
+    tasks.drainFormerlyStarvedTasks(this::clearMisses);
     status.setTooSlowCount(tooSlowTasks.size());
     if (!tooSlowTasks.isEmpty()) {
       FactRecord record =

@@ -136,8 +136,8 @@ final class Task implements Repair {
   /** The probes since the task's wait began, or since a recent probe reached it. */
   byte probeCount;
 
-  /** The counter of the task's lease while LEASED. */
-  long leaseCounter;
+  /** Set while LEASED. LeaseTable writes it. */
+  @Nullable ActiveLease lease;
 
   /** What this task's earlier leases have shown; null until one is superseded or taken over. */
   @Nullable LeaseHistory history;

@@ -1,5 +1,6 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.repair.policy.FairQueue;
 import dev.factd.core.repair.policy.Repair;
 import dev.factd.core.repair.policy.RepairPolicy;
@@ -32,21 +33,23 @@ final class TaskQueue {
   private final Long2ObjectMap<Group> groupsById = new Long2ObjectLinkedOpenHashMap<>();
   private final FairQueue<Group> groups = new FairQueue<>();
   private final List<Group> skippedGroups = new ArrayList<>();
-  private final Runnable onListQueued;
+  private final CoalescedTask schedulerStep;
   private long duplicateCount;
 
-  TaskQueue(Runnable onListQueued) {
-    this.onListQueued = onListQueued;
+  TaskQueue(CoalescedTask schedulerStep) {
+    this.schedulerStep = schedulerStep;
   }
 
   /** A task may be added again while it is queued. It is returned once. */
   void addTask(Task task) {
     selectPolicy(task).addRepair(task);
+    schedulerStep.queueRun();
   }
 
   /** See {@link RepairPolicy#addRetry}. */
   void addRetry(Task task) {
     selectPolicy(task).addRetry(task);
+    schedulerStep.queueRun();
   }
 
   /** Adds a task at the position of the list that it came from. */
@@ -58,7 +61,7 @@ final class TaskQueue {
   void addList(RowList list) {
     list.queueEntry = list.new QueueEntry();
     selectPolicy(list.key.function()).addRepair(list.queueEntry);
-    onListQueued.run();
+    schedulerStep.queueRun();
   }
 
   private RepairPolicy<Repair> selectPolicy(Task task) {

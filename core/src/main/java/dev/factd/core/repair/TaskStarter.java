@@ -51,6 +51,7 @@ final class TaskStarter {
   private final InputResolver resolver;
   private final InputWaits waits;
   private final CycleDetector cycles;
+  private final StarvedTasks starvedTasks;
   private final WorkerPool workers;
   private final LeaseTable leases;
   private final CommitWriter commits;
@@ -73,6 +74,7 @@ final class TaskStarter {
       InputResolver resolver,
       InputWaits waits,
       CycleDetector cycles,
+      StarvedTasks starvedTasks,
       WorkerPool workers,
       LeaseTable leases,
       CommitWriter commits) {
@@ -84,6 +86,7 @@ final class TaskStarter {
     this.resolver = resolver;
     this.waits = waits;
     this.cycles = cycles;
+    this.starvedTasks = starvedTasks;
     this.workers = workers;
     this.leases = leases;
     this.commits = commits;
@@ -159,7 +162,7 @@ final class TaskStarter {
     } else if (wouldOutlastHold(task, now)) {
       queue.recordStart(LEADER_COST_NANOS);
       task.getOrCreateHistory().supersededRunNanos = 0;
-      tasks.defer(task, tasks.getRemainingHoldNanos(now) + PUBLICATION_MARGIN_NANOS);
+      tasks.defer(task, starvedTasks.getRemainingHoldNanos(now) + PUBLICATION_MARGIN_NANOS);
     } else if (!leases.tryAdmit(task, now)) {
       queue.recordStart(LEADER_COST_NANOS);
       tasks.backOff(task, SUSPECT_BACKOFF_COUNT);
@@ -177,7 +180,7 @@ final class TaskStarter {
     if (task.history == null || task.history.missCount < 2) {
       return false;
     }
-    long remainingNanos = tasks.getRemainingHoldNanos(now);
+    long remainingNanos = starvedTasks.getRemainingHoldNanos(now);
     return remainingNanos > 0 && remainingNanos < task.history.supersededRunNanos;
   }
 
@@ -246,7 +249,7 @@ final class TaskStarter {
       return false;
     } catch (GuardedInputException _) {
       queue.recordStart(LEADER_COST_NANOS);
-      tasks.waitForGuard(task);
+      tasks.setState(task, Task.State.GUARDED);
       return false;
     } catch (ImportRefusedException e) {
       if (e.isTemporary()) {
@@ -258,7 +261,7 @@ final class TaskStarter {
       return true;
     }
     if (task.hasReceivedInputs && !missingInputs.isEmpty()) {
-      tasks.recordSupersededWait(task);
+      starvedTasks.recordMiss(task);
     }
     task.hasReceivedInputs = false;
     hasFailedInput =
@@ -344,7 +347,7 @@ final class TaskStarter {
       cutoffCount++;
       tasks.remove(task);
     } else {
-      tasks.recordSupersededWait(task);
+      starvedTasks.recordMiss(task);
       tasks.enqueue(task, true);
     }
   }

@@ -2,9 +2,8 @@ package dev.factd.core.repair;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
+import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
@@ -15,7 +14,6 @@ import dev.factd.core.inspect.Dependence;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.log.LogReservation;
 import dev.factd.core.memory.HeapBudgets;
-import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.input.Computation;
 import dev.factd.core.repair.input.FailureMessages;
 import dev.factd.core.repair.input.RequestedInput;
@@ -27,13 +25,15 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks in the {@link TaskWindow}, and their state transitions. */
@@ -41,33 +41,14 @@ final class TaskTable {
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  interface Listener {
-    int getReadCount(long factHash);
-
-    void onTaskQueued();
-
-    /** The fact has started or stopped failing, or being blocked. */
-    void onStatusChange(long factHash);
-
-    /** A lookup has started to wait for a task that is LEASED. */
-    void onLeaseAwaited(Task task);
-
-    void onWaitEnd(Task task);
-
-    /** A change has superseded the task's run, or the inputs for which it waited. */
-    void onMiss(Task task);
-
-    /** The task has ended or is blocked, after at least one miss. */
-    void onMissesCleared(Task task);
-  }
-
   private final LeaderTerm term;
   private final CauseTable causes;
   private final RepairWatermark watermark;
   private final TaskQueue queue;
   private final ReadTracker tracker;
   private final OutcomeLog outcomes;
-  private final Listener listener;
+  private final RepairHost host;
+  private final CoalescedTask publication;
   private final TaskTimers timers;
   private final HintCache hintCache;
   private final UnblockedFacts unblockedFacts;
@@ -76,13 +57,14 @@ final class TaskTable {
   private final Long2ObjectLinkedOpenHashMap<Task> tasks = new Long2ObjectLinkedOpenHashMap<>();
   // A waiter outlives the task if the fact is stale again before its commit has applied.
   private final Long2IntOpenHashMap waiterCounts = new Long2IntOpenHashMap();
-  private final SetMultimap<FunctionState, Task> tasksWithoutWorker =
-      Multimaps.newSetMultimap(new HashMap<>(), ReferenceLinkedOpenHashSet::new);
   // In the order of idleNanos. Also holds the FAILED tasks whose retry is queued.
   private final SequencedSet<Task> idleTasks = new ReferenceLinkedOpenHashSet<>();
-  private final SequencedSet<Task> guardedTasks = new LinkedHashSet<>();
   // The WAITING tasks whose inputs are making progress.
   private final SequencedSet<Task> waitingTasks = new ReferenceLinkedOpenHashSet<>();
+  // The output to the InputPublisher: the facts that have started or stopped failing or blocking.
+  private final LongArrayList statusChanges = new LongArrayList();
+  // The output to StarvedTasks: the tasks that have ended or are blocked, after at least one miss.
+  private final List<Task> formerlyStarvedTasks = new ArrayList<>();
   private final ClosureBuilder closureBuilder = new ClosureBuilder();
   private int attemptCount;
 
@@ -93,19 +75,21 @@ final class TaskTable {
       TaskQueue queue,
       ReadTracker tracker,
       OutcomeLog outcomes,
-      MemoryAdmission admission,
-      Listener listener) {
+      RepairHost host,
+      CoalescedTask publication) {
     this.term = term;
     this.causes = causes;
     this.watermark = watermark;
     this.queue = queue;
     this.tracker = tracker;
     this.outcomes = outcomes;
-    this.listener = listener;
+    this.host = host;
+    this.publication = publication;
+    HeapBudgets budgets = host.getMemoryAdmission().getBudgets();
     this.unblockedFacts = new UnblockedFacts(term.loop().getNanoTime());
     this.timers = new TaskTimers(term.loop());
-    this.failureMessages = new FailureMessages(admission.getBudgets());
-    this.hintCache = new HintCache(admission.getBudgets()::getMaxHintBytes);
+    this.failureMessages = new FailureMessages(budgets);
+    this.hintCache = new HintCache(budgets::getMaxHintBytes);
   }
 
   @Nullable Task get(long hash) {
@@ -147,15 +131,12 @@ final class TaskTable {
   }
 
   byte getReadLevel(long hash) {
-    int level = Integer.SIZE - Integer.numberOfLeadingZeros(listener.getReadCount(hash));
+    int level = Integer.SIZE - Integer.numberOfLeadingZeros(host.getReadCount(hash));
     return (byte) Math.min(level, Repair.MAX_READ_LEVEL);
   }
 
   /** Ends a task that has no lease. */
   void remove(Task task) {
-    if (task.state == Task.State.NO_WORKER) {
-      tasksWithoutWorker.remove(task.function, task);
-    }
     dropAttempt(task);
     setState(task, Task.State.DONE);
     task.function.addStaleCount(-1);
@@ -189,9 +170,29 @@ final class TaskTable {
     return waitingTasks;
   }
 
-  /** Tells the fact's readers of a change of its status row. */
+  /** Has the fact's readers told of a change of its task or its status row. */
   void publishStatus(long factHash) {
-    listener.onStatusChange(factHash);
+    statusChanges.add(factHash);
+    publication.queueRun();
+  }
+
+  void drainStatusChanges(LongConsumer consumer) {
+    statusChanges.forEach(consumer);
+    statusChanges.clear();
+  }
+
+  void drainFormerlyStarvedTasks(Consumer<Task> consumer) {
+    formerlyStarvedTasks.forEach(consumer);
+    formerlyStarvedTasks.clear();
+  }
+
+  /** Whether a full outbox or silent workers keep an active task from committing. */
+  boolean isStalled(Task task) {
+    return task.lease != null ? task.lease.offer.getWorker().isStalled() : isStalled(task.function);
+  }
+
+  boolean isStalled(FunctionState function) {
+    return host.isOutboxFull() || function.areAllWorkersStalled();
   }
 
   void setHints(Task task, List<InputRef> hints) {
@@ -199,16 +200,12 @@ final class TaskTable {
   }
 
   void setState(Task task, Task.State next) {
-    if (task.state == Task.State.GUARDED) {
-      guardedTasks.remove(task);
-    }
     checkState(task.state.mayPrecede(next), "a task went from %s to %s", task.state, next);
     task.state = next;
     task.generation++;
     if (task.inputWait != null) {
       task.inputWait.close();
       task.inputWait = null;
-      listener.onWaitEnd(task);
       if (task.attempt != null) {
         setCause(task, task.attempt, null, 0);
       }
@@ -230,11 +227,12 @@ final class TaskTable {
       causes.addActiveCount(task.cause, isActive ? 1 : -1);
       // No hold helps a task that has failed, or lacks a worker or an input.
       if (!isActive && task.history != null && task.history.missCount > 0) {
-        listener.onMissesCleared(task);
+        task.history.clearMisses();
+        formerlyStarvedTasks.add(task);
       }
       // The write that ends a task has its own notification.
       if (task.state != Task.State.DONE) {
-        listener.onStatusChange(task.hash);
+        publishStatus(task.hash);
       }
     }
     if (task.isReleasable) {
@@ -254,19 +252,16 @@ final class TaskTable {
     setState(task, Task.State.QUEUED);
     task.isExpedited = isExpedited;
     queue.addTask(task);
-    listener.onTaskQueued();
   }
 
   /** Queues the task when its function has a worker. */
   void waitForWorker(Task task) {
     setState(task, Task.State.NO_WORKER);
     task.waitCount = 0;
-    tasksWithoutWorker.put(task.function, task);
   }
 
   /** Gives a task that has no lease another version of its function. */
   void setFunction(Task task, FunctionState function) {
-    boolean lacksWorker = tasksWithoutWorker.remove(task.function, task);
     int failedCount = task.getFailure() == null ? 0 : 1;
     task.function.addStaleCount(-1);
     task.function.addFailedCount(-failedCount);
@@ -274,22 +269,21 @@ final class TaskTable {
     function.addStaleCount(1);
     function.addFailedCount(failedCount);
     task.clearCrashedAttempts();
-    if (lacksWorker) {
+    if (task.state == Task.State.NO_WORKER) {
       enqueue(task, false);
     }
   }
 
   void onWorkerAvailable(FunctionState function) {
-    tasksWithoutWorker.removeAll(function).forEach(task -> enqueue(task, false));
-  }
-
-  void waitForGuard(Task task) {
-    setState(task, Task.State.GUARDED);
-    guardedTasks.add(task);
+    queueIdleTasks(task -> task.state == Task.State.NO_WORKER && task.function.equals(function));
   }
 
   void queueGuardedTasks() {
-    List.copyOf(guardedTasks).forEach(task -> enqueue(task, false));
+    queueIdleTasks(task -> task.state == Task.State.GUARDED);
+  }
+
+  private void queueIdleTasks(Predicate<Task> filter) {
+    idleTasks.stream().filter(filter).toList().forEach(task -> enqueue(task, false));
   }
 
   boolean isAwaited(long hash) {
@@ -308,8 +302,8 @@ final class TaskTable {
       } else if (task.isQueued()) {
         enqueue(task, task.isExpedited);
         queue.recordDuplicate(tasks.size());
-      } else if (task.isAwaited && task.state == Task.State.LEASED) {
-        listener.onLeaseAwaited(task);
+      } else if (task.isAwaited && task.lease != null) {
+        task.lease.sendPromotion(term);
       }
     }
   }
@@ -322,23 +316,11 @@ final class TaskTable {
     }
   }
 
-  /** The task's result was rejected, because {@code changedHash} had changed. */
-  void recordSupersededRun(Task task, long changedHash) {
-    task.getOrCreateHistory().preemptionCount = 0;
-    causes.recordChange(changedHash, task.cause);
-    listener.onMiss(task);
-  }
-
-  /** The inputs for which the task waited were stale again when it started. */
-  void recordSupersededWait(Task task) {
-    listener.onMiss(task);
-  }
-
   /** Makes the task's dependents treat it as blocked, so that none waits for it as a hint. */
   void markTooSlow(Task task) {
     if (!task.isTooSlow()) {
       task.getOrCreateHistory().isTooSlow = true;
-      listener.onStatusChange(task.hash);
+      publishStatus(task.hash);
     }
   }
 
@@ -391,7 +373,7 @@ final class TaskTable {
     if (attempt.causeRevision != revision || !Objects.equals(attempt.causeInput, input)) {
       attempt.causeInput = input;
       attempt.causeRevision = revision;
-      listener.onStatusChange(task.hash);
+      publishStatus(task.hash);
     }
   }
 
@@ -446,7 +428,7 @@ final class TaskTable {
       if (failure != null) {
         withdrawValue(task, attempt);
       }
-      listener.onStatusChange(task.hash);
+      publishStatus(task.hash);
     }
   }
 
@@ -463,7 +445,7 @@ final class TaskTable {
       if (undefinedFactHash != 0) {
         withdrawValue(task, attempt);
       }
-      listener.onStatusChange(task.hash);
+      publishStatus(task.hash);
     }
   }
 
@@ -554,12 +536,6 @@ final class TaskTable {
     setState(task, Task.State.QUEUED);
     task.isExpedited = false;
     queue.addRetry(task);
-    listener.onTaskQueued();
-  }
-
-  /** Returns the time until the long hold of the starved facts ends. It is negative afterwards. */
-  long getRemainingHoldNanos(long now) {
-    return causes.getLongHoldEndNanos() - now;
   }
 
   /** A write of the fact has applied. */

@@ -32,6 +32,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,9 @@ public final class InputPublisher {
 
   /** The repairs of this shard. */
   public interface Repairs {
+    /** Passes on the facts whose repairs have changed their status since the last call. */
+    void drainStatusChanges(LongConsumer consumer);
+
     /** Expedites the repair of a stale fact. */
     void requestRepair(FactRecord record, InputRequest request);
 
@@ -99,13 +103,17 @@ public final class InputPublisher {
   private final Map<Long, Long> unconfirmedRevisions = new LinkedHashMap<>();
 
   public InputPublisher(
-      LeaderTerm term, ShardRouter router, LeadershipCheck leadership, Repairs repairs) {
+      LeaderTerm term,
+      ShardRouter router,
+      LeadershipCheck leadership,
+      Repairs repairs,
+      CoalescedTask publication) {
     this.term = term;
     this.leadership = leadership;
     this.repairs = repairs;
     this.channels = new ShardChannels(term, router, ShardMessageKind.SHARD_MESSAGE_KIND_UPDATES);
     this.watchedFacts = new WatchedFacts(channels);
-    this.publication = new CoalescedTask(term.loop(), this::publishChanges);
+    this.publication = publication;
   }
 
   public boolean hasSubscribers(long factHash) {
@@ -235,7 +243,9 @@ public final class InputPublisher {
     publication.queueRun();
   }
 
-  private void publishChanges() {
+  /** Only {@code publication} calls it. */
+  public void publishChanges() {
+    repairs.drainStatusChanges(this::onStatusChange);
     LongArrayList batch = new LongArrayList();
     while (!changedHashes.isEmpty() && batch.size() < STEP_SIZE) {
       batch.add(changedHashes.removeFirstLong());
