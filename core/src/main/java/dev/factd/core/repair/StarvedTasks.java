@@ -93,7 +93,8 @@ final class StarvedTasks {
   private final SequencedSet<Task> tooSlowTasks = new ReferenceLinkedOpenHashSet<>();
   private final LongList formerlyProtected = new LongArrayList();
   private ClosureHold hold = ClosureHold.getDefaultInstance();
-  private boolean hasChanged;
+  // The first report ends the hold of an earlier leader.
+  private boolean hasChanged = true;
   private long reportedNanos;
 
   StarvedTasks(

@@ -19,8 +19,8 @@ public final class ClosureHolds {
 
   static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.MAX_HOLD_MILLIS);
 
-  /** A leader repeats its report several times within this time. */
-  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** A saturated leader, whose facts need the hold most, may stall for seconds between reports. */
+  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private record Report(ClosureHold hold, long receivedNanos) {}
 

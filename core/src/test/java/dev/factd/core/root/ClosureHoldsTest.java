@@ -29,7 +29,7 @@ class ClosureHoldsTest {
           .hasSameElementsAs(keysByShard.values().stream().flatMap(List::stream).toList());
     }
 
-    holds.tick(TimeUnit.SECONDS.toNanos(2), false);
+    holds.tick(TimeUnit.SECONDS.toNanos(5), false);
 
     assertThat(listHeldKeys(holds)).isEmpty();
   }

@@ -178,15 +178,12 @@ class StarvationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No long hold starts while a leader runs less than once a second",
-      withExceptions = OpenBugException.class)
   void everyQuoteCommitsUnderChurnOnASaturatedLeader() {
     assertThat(runChurnWithPauses(450).longestGapMillis).isLessThan(30_000);
 
     ChurnResult result = runChurnWithPauses(1_200);
 
-    assertBugIsFixed(() -> assertThat(result.longestGapMillis).isLessThan(45_000));
+    assertThat(result.longestGapMillis).isLessThan(45_000);
   }
 
   /** After the first commits, the shard's leader runs for 100 ms between its pauses. */
