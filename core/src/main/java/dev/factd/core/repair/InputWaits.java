@@ -242,7 +242,10 @@ final class InputWaits {
         && task.hints == null
         && Iterables.all(
             wait.getInputs(), input -> input.isDelivered() || input.getFailure() != null)) {
-      task.haveHintsFailed = true;
+      if (attempt == null && window.admitsQueuedWait()) {
+        task.failedWait = wait;
+        task.inputWait = null;
+      }
       // Unless the task can inherit the failure at once, only a run shows whether it applies.
       skipMissingInputs(task);
     } else if (task.waitCount == 1) {

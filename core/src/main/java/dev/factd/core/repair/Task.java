@@ -118,8 +118,11 @@ final class Task implements Repair {
    */
   boolean hasReceivedInputs;
 
-  /** The last wait ended because its missing inputs were FAILED, and none was required. */
-  boolean haveHintsFailed;
+  /**
+   * While QUEUED: the last wait, if its missing inputs were FAILED and none was required. Its
+   * requests stay open, since the task will probably inherit that failure.
+   */
+  @Nullable InputWait failedWait;
 
   /** While WAITING: nothing else that it read has changed, so it will read the missing input. */
   boolean isWaitCertain;

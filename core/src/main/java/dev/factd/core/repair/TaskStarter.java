@@ -1,5 +1,8 @@
 package dev.factd.core.repair;
 
+import dev.factd.core.repair.input.FailureMessages;
+import dev.factd.core.repair.input.RequestedInput;
+import dev.factd.core.repair.input.InputWait;
 import com.google.common.collect.Iterables;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Closure;
@@ -34,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskStarter {
   private static final int LOAD_BATCH_SIZE = 16;
+
+  // A task with more FAILED inputs runs, since the closure of a skipped run has no admission.
+  private static final int MAX_FAILED_INPUT_COUNT = 16;
   // About 300 ms.
   private static final int SUSPECT_BACKOFF_COUNT = 5;
 
@@ -62,7 +68,10 @@ final class TaskStarter {
   private final List<InputRef> missingInputs = new ArrayList<>();
   // Whether the function would read the values of the stored commit, apart from missingInputs.
   private boolean areValuesUnchanged;
-  private boolean hasFailedInput;
+  // The failedWait of the present task.
+  private @Nullable InputWait failedWait;
+  // If the run would fail through its first missing input: what the other missing ones have read.
+  private @Nullable Closure otherFailedReads;
   private long cutoffCount;
 
   TaskStarter(
@@ -111,7 +120,13 @@ final class TaskStarter {
 
   /** {@code offer} is null if the task's function has no worker. */
   void startTask(Task task, @Nullable Offer offer, long now) {
+    InputWait wait = task.failedWait;
+    task.failedWait = null;
+    failedWait = wait;
     advanceTask(task, offer, now);
+    if (wait != null) {
+      wait.close();
+    }
     // Each shard has these buffers, which must not all keep a large input.
     inputs.reset(0);
     resolver.releaseInput();
@@ -156,9 +171,9 @@ final class TaskStarter {
     } else if (offer == null) {
       queue.recordStart(LEADER_COST_NANOS);
       tasks.waitForWorker(task);
-    } else if (hasFailedInput) {
+    } else if (otherFailedReads != null) {
       queue.recordStart(LEADER_COST_NANOS);
-      skipParkedRun(task, record, computation);
+      skipParkedRun(task, record, computation, otherFailedReads);
     } else if (wouldOutlastHold(task, now)) {
       queue.recordStart(LEADER_COST_NANOS);
       task.getOrCreateHistory().supersededRunNanos = 0;
@@ -236,7 +251,7 @@ final class TaskStarter {
   private boolean resolveHints(Task task, FactRecord record, boolean hasWorker) {
     inputs.reset(record.getParametersLength());
     missingInputs.clear();
-    hasFailedInput = false;
+    otherFailedReads = null;
     areValuesUnchanged = task.hints == null && record.isCommitted() && !record.hasStaleMark();
     boolean isRestored = task.attempt != null && task.attempt.isRestored;
     if (!hasWorker && !record.isCommitted() && !isRestored) {
@@ -264,15 +279,16 @@ final class TaskStarter {
       starvedTasks.recordMiss(task);
     }
     task.hasReceivedInputs = false;
-    hasFailedInput =
-        task.haveHintsFailed
-            && hasWorker
-            && missingInputs.size() == 1
-            && record.getListedClosure().getSegmentCount() == 0
-            && !inputs.isFull()
-            && wouldRepeatRun(task, record);
-    task.haveHintsFailed = false;
-    if (missingInputs.isEmpty() || hasFailedInput || !InputWaits.mayWait(task)) {
+    if (failedWait != null
+        && hasWorker
+        && !missingInputs.isEmpty()
+        && missingInputs.size() <= MAX_FAILED_INPUT_COUNT
+        && record.getListedClosure().getSegmentCount() == 0
+        && !inputs.isFull()
+        && wouldRepeatRun(task, record)) {
+      otherFailedReads = collectOtherFailedReads(failedWait);
+    }
+    if (missingInputs.isEmpty() || otherFailedReads != null || !InputWaits.mayWait(task)) {
       if (task.attempt != null && isRestored) {
         tasks.endRestoredWait(task, task.attempt);
       }
@@ -314,17 +330,43 @@ final class TaskStarter {
   }
 
   /**
-   * Early cutoff for a failure: records the run that would stop at the only missing input, so that
+   * Early cutoff for a failure: records the run that would stop at a missing input, so that
    * the task inherits its failure without a worker. It assumes no order of reads. See
    * journal/logged-outcomes.md.
    */
-  private void skipParkedRun(Task task, FactRecord record, Computation computation) {
-    tasks.recordAttempt(task, computation, List.of(missingInputs.getFirst()));
+  private void skipParkedRun(Task task, FactRecord record, Computation computation, Closure otherReads) {
+    tasks.recordAttempt(task, computation, otherReads, List.of(missingInputs.getFirst()));
     tasks.setHints(task, record.getInputs());
     task.waitCount = 0;
     if (!tasks.dropStaleAttempt(task)) {
-      tasks.enqueue(task, true);
+      waits.startWait(task, missingInputs.subList(0, 1), true);
+      cycles.watchTask(task);
     }
+  }
+
+  /**
+   * Returns null unless the missing inputs all have the failure of one fact. The run then fails
+   * whichever it reads first, for as long as the first one fails and the returned reads are current.
+   */
+  private @Nullable Closure collectOtherFailedReads(InputWait wait) {
+    if (missingInputs.size() == 1) {
+      return Closure.EMPTY;
+    }
+    List<RequestedInput> failed =
+        wait.getInputs().stream().filter(input -> !input.isDelivered()).toList();
+    String failure = failed.size() == missingInputs.size() ? failed.getFirst().getFailure() : null;
+    for (int index = 0; index < missingInputs.size(); index++) {
+      if (failure == null
+          || FailureMessages.mayBeTruncated(failure)
+          || !failure.equals(failed.get(index).getFailure())
+          || failed.get(index).getRef().getHash() != missingInputs.get(index).getHash()
+          || failed.get(index).areReadsIncomplete()
+          || failed.get(index).getReads().getSegmentCount() > 0) {
+        return null;
+      }
+    }
+    failed.forEach(input -> closureBuilder.addClosure(input.getReads()));
+    return closureBuilder.takeClosure();
   }
 
   /** Early cutoff: commits the stored value with new input versions, and no worker runs. */

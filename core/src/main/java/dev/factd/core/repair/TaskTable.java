@@ -210,6 +210,10 @@ final class TaskTable {
         setCause(task, task.attempt, null, 0);
       }
     }
+    if (task.failedWait != null && next != Task.State.QUEUED) {
+      task.failedWait.close();
+      task.failedWait = null;
+    }
     if (next != Task.State.QUEUED && next != Task.State.LEASED) {
       // Every fact of the shard may have failed or lack a worker, and a record has the whole value.
       task.record = null;
@@ -333,6 +337,13 @@ final class TaskTable {
 
   /** Records what an unsuccessful run read, keeping the counts of earlier runs. */
   Attempt recordAttempt(Task task, Computation computation, List<InputRef> requestedInputs) {
+    return recordAttempt(task, computation, Closure.EMPTY, requestedInputs);
+  }
+
+  /** A change of {@code otherReads} ends the attempt too. */
+  Attempt recordAttempt(
+      Task task, Computation computation, Closure otherReads, List<InputRef> requestedInputs) {
+    closureBuilder.addClosure(otherReads);
     computation.addTo(closureBuilder);
     Closure closure = closureBuilder.takeClosure();
     FactRecord record = task.record != null ? task.record : term.log().getLatest(task.hash);

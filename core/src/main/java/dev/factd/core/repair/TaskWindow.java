@@ -75,6 +75,11 @@ final class TaskWindow {
         - subscriber.getWaitElementCount() / WAIT_ELEMENTS_PER_TASK;
   }
 
+  /** Whether a queued task, which cannot leave the window, may keep its requests open. */
+  boolean admitsQueuedWait() {
+    return getFreeCount() > windowSize.getAsLong() / 4;
+  }
+
   boolean isHalfFull() {
     return getFreeCount() < windowSize.getAsLong() / 2;
   }

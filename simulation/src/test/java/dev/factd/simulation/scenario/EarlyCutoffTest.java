@@ -65,6 +65,36 @@ class EarlyCutoffTest {
   }
 
   @SeededTest
+  void readerOfTwoInputsWithOneFailureFailsWithoutARunUntilEitherChanges(long seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
+      Program.Step check = new Program.FailIf(Key.ofEvidence("rate"), 13);
+      context.defineFact("cost", new Program(TestCluster.FUNCTION, List.of(check), 1_000, 0));
+      Program.Step branch =
+          new Program.Branch(Key.ofEvidence("rule"), Key.ofFact("cost"), Key.ofEvidence("fee"));
+      context.putEvidence("rule", 0);
+      context.defineFact("tax", new Program(TestCluster.FUNCTION, List.of(branch), 1_000, 0));
+      context.defineFact("quote", Key.ofFact("tax"), Key.ofFact("cost"));
+      context.startWorker();
+      context.waitUntilValid("quote");
+      int leaseCount = context.cluster.getHistory().getLeasedKeys().size();
+
+      context.putEvidence("rate", 13);
+
+      assertThat(context.waitForStatus("quote", FactStatus.FACT_STATUS_FAILED).getMessage())
+          .startsWith("input cost failed");
+      assertThat(context.cluster.getHistory().getLeasedKeys().stream().skip(leaseCount))
+          .containsOnly("cost");
+
+      context.putEvidence("rule", 1);
+      context.waitUntilValid("tax");
+      context.runFor(500);
+      assertThat(context.explainFact("quote").getWaitsForList()).containsExactly("cost");
+      context.putEvidence("rate", 1);
+      context.waitUntilValid("quote");
+    }
+  }
+
+  @SeededTest
   void readerOfAFailedInputFailsWithoutARun(long seed) {
     try (TestCluster context = new TestCluster(seed, 2)) {
       Program.Step check = new Program.FailIf(Key.ofEvidence("rate"), 13);

@@ -66,6 +66,10 @@ public final class FailureMessages {
     return message.equals(original) || message.equals(truncateMessage(original));
   }
 
+  public static boolean mayBeTruncated(String message) {
+    return message.length() == TRUNCATED_LENGTH && message.endsWith("...");
+  }
+
   public static String truncateMessage(String message) {
     return Ascii.truncate(message, TRUNCATED_LENGTH, "...");
   }
