@@ -24,6 +24,9 @@ final class CycleDetector {
   // The inputs of stored commits form no cycle, so a task that has run since is probed sooner.
   private static final long FIRST_PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_PROBE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  // Most tasks of a deep storm wait for seconds for the inputs of their commits.
+  private static final long COMMITTED_INPUTS_PROBE_NANOS = TimeUnit.SECONDS.toNanos(8);
+
   // The cost of probing is thus independent of the backlog.
   private static final int MAX_PROBES_PER_TICK = 16;
   // Later probes have a queue of their own, so that tasks which wait for ever delay no new cycle.
@@ -70,8 +73,17 @@ final class CycleDetector {
 
   /** Only a task that another one waits for can be part of a cycle. */
   void onTaskRequested(Task task) {
-    if (task.state == Task.State.WAITING && task.probeTimerId == 0) {
-      restartProbes(task, task.hints == null ? MAX_PROBE_NANOS : FIRST_PROBE_NANOS);
+    if (task.state != Task.State.WAITING || task.probeTimerId != 0) {
+      return;
+    }
+    if (task.hints != null) {
+      restartProbes(task, FIRST_PROBE_NANOS);
+    } else if (task.isMarked || KeyHash.getKind(task.cause.keyHash) != KeyHash.EVIDENCE) {
+      restartProbes(task, MAX_PROBE_NANOS);
+    } else {
+      // A cycle needs a task of the other kinds, whose recent probe starts this one's.
+      task.probeCount = RECENT_PROBE_COUNT;
+      scheduleProbe(task, COMMITTED_INPUTS_PROBE_NANOS);
     }
   }
 
