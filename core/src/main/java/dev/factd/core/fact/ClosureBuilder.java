@@ -12,12 +12,15 @@ import java.util.Arrays;
 public final class ClosureBuilder implements ClosureView {
   // Up to this size, insertion keeps the entries sorted and distinct.
   private static final int INSERTION_LIMIT = 160;
+  private static final int COUNTING_LIMIT = 16;
 
   private final ByteWriter writer = new ByteWriter();
   private final LongArrayList segmentIds = new LongArrayList();
   private long[] hashes = new long[INSERTION_LIMIT];
   private long[] versions = new long[INSERTION_LIMIT];
   private int count;
+  // The index after the last inserted entry.
+  private int nextIndex = 1;
   private boolean isSorted = true;
   private boolean areSegmentsSorted = true;
 
@@ -34,11 +37,8 @@ public final class ClosureBuilder implements ClosureView {
       appendUnsorted(hash, version);
       return;
     }
-    // Counts without a branch on the hashes, which no predictor could follow.
-    int index = 0;
-    for (int other = 0; other < count; other++) {
-      index += hashes[other] < hash ? 1 : 0;
-    }
+    int index = findInsertionIndex(hash);
+    nextIndex = index + 1;
     if (index < count && hashes[index] == hash) {
       versions[index] = Math.min(versions[index], version);
       return;
@@ -47,6 +47,23 @@ public final class ClosureBuilder implements ClosureView {
     System.arraycopy(versions, index, versions, index + 1, count++ - index);
     hashes[index] = hash;
     versions[index] = version;
+  }
+
+  private int findInsertionIndex(long hash) {
+    int index = 0;
+    if (count <= COUNTING_LIMIT) {
+      // Counts without a branch on the hashes, which no predictor could follow.
+      for (int other = 0; other < count; other++) {
+        index += hashes[other] < hash ? 1 : 0;
+      }
+      return index;
+    }
+    // The entries of a closure arrive in order, so its merge passes the array once.
+    index = nextIndex <= count && hashes[nextIndex - 1] < hash ? nextIndex : 0;
+    while (index < count && hashes[index] < hash) {
+      index++;
+    }
+    return index;
   }
 
   private void appendUnsorted(long hash, long version) {
