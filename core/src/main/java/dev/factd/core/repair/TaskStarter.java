@@ -1,8 +1,5 @@
 package dev.factd.core.repair;
 
-import dev.factd.core.repair.input.FailureMessages;
-import dev.factd.core.repair.input.RequestedInput;
-import dev.factd.core.repair.input.InputWait;
 import com.google.common.collect.Iterables;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.Closure;
@@ -13,10 +10,13 @@ import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.log.LogReservation;
 import dev.factd.core.repair.input.Computation;
+import dev.factd.core.repair.input.FailureMessages;
 import dev.factd.core.repair.input.GuardedInputException;
 import dev.factd.core.repair.input.ImportRefusedException;
 import dev.factd.core.repair.input.InputBuffer;
 import dev.factd.core.repair.input.InputResolver;
+import dev.factd.core.repair.input.InputWait;
+import dev.factd.core.repair.input.RequestedInput;
 import dev.factd.core.repair.input.ResolvedInput;
 import dev.factd.core.repair.policy.Repair;
 import dev.factd.core.repair.worker.FunctionState;
@@ -330,11 +330,12 @@ final class TaskStarter {
   }
 
   /**
-   * Early cutoff for a failure: records the run that would stop at a missing input, so that
-   * the task inherits its failure without a worker. It assumes no order of reads. See
+   * Early cutoff for a failure: records the run that would stop at a missing input, so that the
+   * task inherits its failure without a worker. It assumes no order of reads. See
    * journal/logged-outcomes.md.
    */
-  private void skipParkedRun(Task task, FactRecord record, Computation computation, Closure otherReads) {
+  private void skipParkedRun(
+      Task task, FactRecord record, Computation computation, Closure otherReads) {
     tasks.recordAttempt(task, computation, otherReads, List.of(missingInputs.getFirst()));
     tasks.setHints(task, record.getInputs());
     task.waitCount = 0;
@@ -346,7 +347,8 @@ final class TaskStarter {
 
   /**
    * Returns null unless the missing inputs all have the failure of one fact. The run then fails
-   * whichever it reads first, for as long as the first one fails and the returned reads are current.
+   * whichever it reads first, for as long as the first one fails and the returned reads are
+   * current.
    */
   private @Nullable Closure collectOtherFailedReads(InputWait wait) {
     if (missingInputs.size() == 1) {
