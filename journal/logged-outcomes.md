@@ -42,9 +42,16 @@ One node and 64 slots on four cores of a busy machine; 60,000 facts of 2 ms, of 
 | The first version | 2.4-2.7 | 5.1, 4.6 | 3.8, 3.0 |
 | The present one, beside 0.5.0's third run | 2.6-3.1 | 10.6 | 4.0 |
 
-**The target, a storm of failures as fast as one of values, is missed,** and these runs show no gain of the present version. Its first storm also pays for cold code.
-About half of the engine's time goes to statuses between leaders: each inheritance is a request, a leadership check and a reply, built as Protocol Buffers objects.
-The next step is to inherit from the logged outcome in a local replica, as a value is read from one.
+A Fulwood quote has two inputs that fail through one rate, so that version never applied to it. If all missing inputs report the same failure, the run fails whichever it reads first. The leader now records
+it as stopped by the first, with the reads of all in its closure. The first wait's requests stay open for the second. Three alternating runs of the same scenario, with the server's CPU seconds:
+
+| Build | Storm of values | First storm of failures | Second |
+| --- | --- | --- | --- |
+| One missing input | 2.4 s/4, 2.5/4, 2.8/5 | 6.5/17, 7.2/20, 7.7/20 | 3.0/9, 3.5/12, 4.2/13 |
+| Several | 2.5/3, 2.4/3, 3.0/4 | 4.2/12, 4.1/12, 5.1/15 | 2.8/8, 3.3/8, 3.6/10 |
+
+**The target, a storm of failures as fast as one of values, is still missed:** it takes 1.1 to 1.4 times as long, or 1.7 times with cold code, and more than twice the CPU time. The profile is flat.
+A failed reader is started twice, is logged as a withdrawal and as an outcome, and then becomes a row with a watch.
 
 ## Readers of a newly defined input
 

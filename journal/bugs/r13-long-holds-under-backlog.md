@@ -27,3 +27,6 @@ second, the oldest repair was as old as the phase, and some writes timed out. [A
 **Cost.** The inputs of a backlog are repaired twice as often. A fact that needs between 8 and 16 s may lose one more hold, if it starves during a short one.
 
 **Test.** `StarvationTest.lastingBacklogHoldsNoWriteForMoreThanEightSeconds`.
+
+**A stalling leader.** The root leader dropped a report of held keys after 1 s, so a leader that ran less often never got a hold. A report now lasts 4 s, and a new leader's first report ends its predecessor's.
+`StarvationTest.everyQuoteCommitsUnderChurnOnASaturatedLeader` passes with stalls of 1.2 s. This was not run on real processes.
