@@ -51,7 +51,7 @@ final class LeaseTable {
   private final CrashBackoff crashBackoff;
   private final RunAdmission runAdmission;
   private final HeapBudgets budgets;
-  private final LeaseIndex leases = new LeaseIndex();
+  private final LeaseIndex leases;
   // Why recent leases ended without a commit, so that a late result is told the cause.
   private final Long2ObjectLinkedOpenHashMap<Outcome> endedLeases =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -69,6 +69,7 @@ final class LeaseTable {
       HeapBudgets budgets) {
     this.term = term;
     this.tasks = tasks;
+    this.leases = tasks.getLeases();
     this.starvedTasks = starvedTasks;
     this.workers = workers;
     this.crashBackoff = crashBackoff;
@@ -155,7 +156,7 @@ final class LeaseTable {
     lease.slots = workers.addLease(offer, inputs.getMessage(), task.isAwaited, now);
     // The result reads it again, with the other records of its batch.
     task.record = null;
-    task.lease = lease;
+    task.leaseCounter = lease.counter;
     task.waitCount = 0;
     tasks.setState(task, Task.State.LEASED);
   }
@@ -184,7 +185,6 @@ final class LeaseTable {
 
   private void remove(ActiveLease lease, @Nullable Outcome cause) {
     leases.remove(lease.counter);
-    lease.task.lease = null;
     workers.removeLease(lease.offer, lease.slots);
     lease.addAttachedBytes(-lease.attachedBytes);
     addHeapBytes(lease, -lease.heapBytes);
@@ -289,8 +289,9 @@ final class LeaseTable {
 
   /** Ends the task of a fact whose definition has changed, and its lease if it has one. */
   void cancelTask(Task task) {
-    if (task.lease != null) {
-      end(task.lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
+    ActiveLease lease = tasks.findLease(task);
+    if (lease != null) {
+      end(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
     }
     tasks.remove(task);
   }
@@ -301,7 +302,7 @@ final class LeaseTable {
    * and a task has at most one such run. See journal/dynamic-graphs.md.
    */
   void preemptIfSuperseded(Task task) {
-    ActiveLease lease = task.lease;
+    ActiveLease lease = tasks.findLease(task);
     if (lease == null
         || task.function.getMeanComputeNanos() < MIN_PREEMPTED_COMPUTE_NANOS
         || !task.function.hasReturned()) {

@@ -74,8 +74,9 @@ public final class RepairDescriber {
           row != RowTable.NO_ROW && rows.hasFlag(row, StatusRows.UNLOGGED_RUNS));
     }
     builder.addClosure(task.reads);
-    if (task.lease != null) {
-      task.lease.computation.addTo(builder);
+    ActiveLease lease = tasks.findLease(task);
+    if (lease != null) {
+      lease.computation.addTo(builder);
     }
     return RunReads.of(builder.takeClosure(), task.areReadsIncomplete, task.mayHaveUnloggedRuns);
   }
@@ -149,9 +150,10 @@ public final class RepairDescriber {
   private RepairView.Repair describeTask(Task task, String blockingSubscription) {
     List<String> waitsFor = new ArrayList<>();
     RepairState state = RepairState.REPAIR_STATE_QUEUED;
-    if (task.lease != null) {
+    ActiveLease lease = tasks.findLease(task);
+    if (lease != null) {
       state = RepairState.REPAIR_STATE_LEASED;
-      waitsFor.add(task.lease.offer.getSession().hello.getWorkerName());
+      waitsFor.add(lease.offer.getSession().hello.getWorkerName());
     } else if (!blockingSubscription.isEmpty()) {
       state = RepairState.REPAIR_STATE_OUTBOX_FULL;
       waitsFor.add(blockingSubscription);

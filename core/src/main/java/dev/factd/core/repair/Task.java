@@ -139,8 +139,8 @@ final class Task implements Repair {
   /** The probes since the task's wait began, or since a recent probe reached it. */
   byte probeCount;
 
-  /** Set while LEASED. LeaseTable writes it. */
-  @Nullable ActiveLease lease;
+  /** The counter of the task's lease while LEASED. */
+  long leaseCounter;
 
   /** What this task's earlier leases have shown; null until one is superseded or taken over. */
   @Nullable LeaseHistory history;

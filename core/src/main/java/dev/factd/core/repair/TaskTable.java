@@ -51,6 +51,7 @@ final class TaskTable {
   private final CoalescedTask publication;
   private final TaskTimers timers;
   private final HintCache hintCache;
+  private final LeaseIndex leases = new LeaseIndex();
   private final UnblockedFacts unblockedFacts;
   private final FailureMessages failureMessages;
   // Oldest first.
@@ -94,6 +95,15 @@ final class TaskTable {
 
   @Nullable Task get(long hash) {
     return tasks.get(hash);
+  }
+
+  /** Only the LeaseTable modifies the result. */
+  LeaseIndex getLeases() {
+    return leases;
+  }
+
+  @Nullable ActiveLease findLease(Task task) {
+    return task.state == Task.State.LEASED ? leases.get(task.leaseCounter) : null;
   }
 
   Collection<Task> getAll() {
@@ -188,7 +198,8 @@ final class TaskTable {
 
   /** Whether a full outbox or silent workers keep an active task from committing. */
   boolean isStalled(Task task) {
-    return task.lease != null ? task.lease.offer.getWorker().isStalled() : isStalled(task.function);
+    ActiveLease lease = findLease(task);
+    return lease != null ? lease.offer.getWorker().isStalled() : isStalled(task.function);
   }
 
   boolean isStalled(FunctionState function) {
@@ -306,8 +317,8 @@ final class TaskTable {
       } else if (task.isQueued()) {
         enqueue(task, task.isExpedited);
         queue.recordDuplicate(tasks.size());
-      } else if (task.isAwaited && task.lease != null) {
-        task.lease.sendPromotion(term);
+      } else if (task.isAwaited && task.state == Task.State.LEASED) {
+        Objects.requireNonNull(findLease(task)).sendPromotion(term);
       }
     }
   }
