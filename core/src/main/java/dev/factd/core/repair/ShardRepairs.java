@@ -47,9 +47,9 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class ShardRepairs {
-  private static final int MIN_STORM_GROWTH_PER_TICK = 1024;
   private static final int TICKS_PER_LEASE_CHECK = 5;
   private static final int NEARLY_IDLE_TASK_COUNT = 100;
+  private static final int MIN_STORM_GROWTH_PER_TICK = 1024;
 
   private final LeaderTerm term;
   private final RepairHost host;
@@ -238,7 +238,8 @@ public final class ShardRepairs {
     scheduler.requestStep();
     causes.dropExpiredCauses(now);
     RepairReport.Builder report = causes.createReport(now);
-    starvedTasks.tick(now, leases, report);
+    starvedTasks.tick(now, report);
+    starvedTasks.drainNewlyHeldTasks(leases::preemptIfSuperseded);
     if ((report.getRunningKeyHashesCount() > 0 || report.hasClosureHold())
         && !host.isOutboxFull()) {
       host.sendRepairReport(report.build());

@@ -12,6 +12,7 @@ import dev.factd.protocol.LeaderStatus;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,7 @@ final class StarvedTasks {
   private final Map<Task, Protection> protections = new LinkedHashMap<>();
   private final SequencedSet<Task> tooSlowTasks = new ReferenceLinkedOpenHashSet<>();
   private final LongList formerlyProtected = new LongArrayList();
+  private final List<Task> newlyHeldTasks = new ArrayList<>();
   private ClosureHold hold = ClosureHold.getDefaultInstance();
   // The first report ends the hold of an earlier leader.
   private boolean hasChanged = true;
@@ -212,20 +215,20 @@ final class StarvedTasks {
   }
 
   /** Starts and ends protections, and adds the keys to hold to {@code report} if that is due. */
-  void tick(long now, LeaseTable leases, RepairReport.Builder report) {
+  void tick(long now, RepairReport.Builder report) {
     tasks.drainFormerlyStarvedTasks(this::clearMisses);
     formerlyProtected.forEach((long hash) -> tasks.updateWaiterCount(hash, -1));
     formerlyProtected.clear();
     if (now - reportedNanos < REPORT_DELAY_NANOS_PER_KEY * hold.getKeyHashesCount()) {
       return;
     }
-    prioritizeOverdueTasks(leases.getCount(), now);
+    prioritizeOverdueTasks(tasks.getLeases().getCount(), now);
     int keyCount = 0;
     for (Task task : List.copyOf(protections.keySet())) {
-      keyCount += updateProtection(task, leases, keyCount < ClosureKeys.MAX_COUNT, now);
+      keyCount += updateProtection(task, keyCount < ClosureKeys.MAX_COUNT, now);
     }
     if (keyCount < ClosureKeys.MAX_COUNT && !unprotectedTasks.isEmpty()) {
-      startProtections(leases.getCount(), now);
+      startProtections(tasks.getLeases().getCount(), now);
     }
     if (hasChanged) {
       hold =
@@ -241,6 +244,12 @@ final class StarvedTasks {
       reportedNanos = now;
       report.setClosureHold(hold);
     }
+  }
+
+  /** Passes on the tasks whose keys the last tick has collected. Their runs may be superseded. */
+  void drainNewlyHeldTasks(Consumer<Task> consumer) {
+    newlyHeldTasks.forEach(consumer);
+    newlyHeldTasks.clear();
   }
 
   private void startProtections(int leaseCount, long now) {
@@ -298,7 +307,7 @@ final class StarvedTasks {
   }
 
   /** Returns the number of keys that are held for the task. */
-  private int updateProtection(Task task, LeaseTable leases, boolean mayAddClosure, long now) {
+  private int updateProtection(Task task, boolean mayAddClosure, long now) {
     if (tasks.isStalled(task)) {
       clearMisses(task);
       return 0;
@@ -329,7 +338,7 @@ final class StarvedTasks {
       int previousCount = keys.getHashes().size();
       collectKeys(task, keys);
       hasChanged |= keys.getHashes().size() > previousCount;
-      leases.preemptIfSuperseded(task);
+      newlyHeldTasks.add(task);
     }
     return keys.getHashes().size();
   }
