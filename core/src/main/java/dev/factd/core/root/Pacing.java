@@ -28,17 +28,24 @@ public final class Pacing {
   private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  // All copies of the root entries in flight. More would queue heartbeats behind them.
+  // One node's copies of the root entries in flight. More would queue heartbeats behind them.
   private static final long MAX_ROOT_EGRESS_BYTES = 8 << 20;
 
   private volatile int nodeCount;
+  // The most copies of a root entry that one node sends.
+  private volatile int maxCopyCount = 1;
   private volatile long roundTripNanos;
   private volatile long readTimeoutNanos = MIN_READ_TIMEOUT_NANOS;
   private long lastSampleNanos;
 
-  void setNodeCount(int nodeCount) {
-
+  void setNodeCounts(int nodeCount, int voterCount) {
     this.nodeCount = nodeCount;
+    int learnerCount = nodeCount - voterCount;
+    // Raft has the other voters serve the learners if those are more than the voters.
+    maxCopyCount =
+        learnerCount > voterCount && voterCount > 1
+            ? Math.max(voterCount - 1, Math.ceilDiv(learnerCount, voterCount - 1))
+            : Math.max(1, nodeCount - 1);
   }
 
   /** The estimate rises slowly and falls quickly, so that a pause hardly changes it. */
@@ -72,7 +79,7 @@ public final class Pacing {
 
   /** Returns the size of the uncommitted root entries at which further writes wait. */
   long getRootWindowBytes() {
-    return MAX_ROOT_EGRESS_BYTES / Math.max(1, nodeCount - 1);
+    return MAX_ROOT_EGRESS_BYTES / maxCopyCount;
   }
 
   /** Returns the least time between two writes to a connection, which is 0 on a fast network. */

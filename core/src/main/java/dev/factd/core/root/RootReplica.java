@@ -289,7 +289,7 @@ public final class RootReplica implements StateMachine {
   }
 
   public void tick() {
-    barrier.getPacing().setNodeCount(getLayout().getNodesCount());
+    barrier.getPacing().setNodeCounts(getLayout().getNodesCount(), getLayout().getVotersCount());
     exchange.tick();
     pendingWrites.tick(barrier.isHealthy());
     state.table.getRows().freeTombstones(state.table.getDroppedThrough(), RECORDS_PER_TICK);

@@ -17,7 +17,7 @@ class PacingTest {
 
   @Test
   void smallClusterOnFastNetworkDelaysNothingEvenAfterPause() {
-    pacing.setNodeCount(6);
+    pacing.setNodeCounts(6, 5);
     recordRoundTrips(200, MILLISECOND / 5);
     pacing.recordRoundTrip(5_000 * MILLISECOND);
 
@@ -55,8 +55,11 @@ class PacingTest {
 
   @Test
   void largeClusterBoundsTheCopiesOfRootEntriesInFlight() {
-    pacing.setNodeCount(48);
+    pacing.setNodeCounts(10, 5);
+    assertThat(pacing.getRootWindowBytes()).isEqualTo((8 << 20) / 9);
 
-    assertThat(47 * pacing.getRootWindowBytes()).isLessThanOrEqualTo(8 << 20);
+    // Each of four voters serves up to 11 of the 43 learners.
+    pacing.setNodeCounts(48, 5);
+    assertThat(pacing.getRootWindowBytes()).isEqualTo((8 << 20) / 11);
   }
 }
