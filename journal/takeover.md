@@ -14,8 +14,8 @@ committed entry. It lacks only a vote, and a guarantee that the other voter does
 
 | Step | Who | What |
 | --- | --- | --- |
-| Offer | The survivor | Its heartbeat names its next term and the voter that it cannot reach. |
-| Grant | The root leader | If that node is unresponsive, the layout records the survivor, the term and a serving replica, the *partner*. A shard has one pending grant at a time. |
+| Offer | The survivor | Its heartbeat names its next term and the voter that is down, or has ignored its pre-votes for a second. |
+| Grant | The root leader | If that node is unresponsive or not ready, the layout records the survivor, the term and a serving replica, the *partner*. A shard has one pending grant at a time. |
 | Takeover | The survivor | After a barrier, it leads that term without an election. Its first entry makes the partner the second voter. |
 | Settlement | The root leader | Once a leader of that term or a later one has committed, the layout keeps only that leader's term. |
 
@@ -64,6 +64,8 @@ a disk from before the takeover. Without the wait for the settled term, the 104t
 
 On nine real processes with 27 shards, a second node failed during a reboot of 15 s. Before, 5 shards repaired nothing for the 60 s of the test. Now the longest
 gap in repairs was 4.9 s, which includes the start of the rebooted node (one run on a loaded machine).
+
+The first rule took only a silent node as failed. With 51 million replicas on each node, a restarted one sent heartbeats for minutes before it opened its shards, and half of the shards waited 130 s for it.
 
 ## Limits
 

@@ -68,7 +68,7 @@ public interface ConsensusGroup {
    */
   void reportEmptyNode(int nodeId);
 
-  /** Returns null unless this replica is one of two voters, and cannot reach the other. */
+  /** Returns null unless this replica is one of two voters, and gets no vote from the other. */
   Takeover.@Nullable Offer findTakeoverOffer();
 
   /**

@@ -15,6 +15,7 @@ final class ElectionTimer {
   private static final int FAST_ELECTION_COUNT = 2;
 
   private static final int MAX_DOUBLING_COUNT = 5;
+  private static final int QUICK_PRE_VOTE_COUNT = 3;
 
   /** The timeouts that the other voters get to elect a leader after {@link #suspendCampaigns}. */
   private static final int SUSPENSION_TIMEOUT_COUNT = 10;
@@ -44,6 +45,11 @@ final class ElectionTimer {
   boolean hasLiveLeader() {
     return state.role == Role.LEADER
         || (state.leaderId != RaftCore.NO_NODE && timers.getNanos() < leaderExpiryNanos);
+  }
+
+  /** Returns whether the quick retries of {@link #onPreVoteStart} have all found no majority. */
+  boolean hasFailedPreVotes() {
+    return preVoteCount > QUICK_PRE_VOTE_COUNT + 1;
   }
 
   /** Call it while this replica may not campaign, since all voters may become able to at once. */
@@ -80,7 +86,8 @@ final class ElectionTimer {
   /** The first retries are quick, because a voter may not yet have noticed its leader's failure. */
   void onPreVoteStart() {
     hasGrantedPreVote = false;
-    long delayNanos = timers.getTimeoutNanos() >> Math.max(1, 4 - preVoteCount++);
+    long delayNanos =
+        timers.getTimeoutNanos() >> Math.max(1, QUICK_PRE_VOTE_COUNT + 1 - preVoteCount++);
     deadlineNanos = timers.getNanos() + timers.getRoundTripNanos() + addJitter(delayNanos);
   }
 

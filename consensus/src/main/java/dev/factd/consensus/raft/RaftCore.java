@@ -263,8 +263,10 @@ public final class RaftCore {
 
   /** See {@link ConsensusGroup#findTakeoverOffer}. */
   public Takeover.@Nullable Offer findTakeoverOffer() {
-    int otherId = state.downNodeIds.isEmpty() || isLeader() ? NO_NODE : findOnlyOtherVoter();
-    return state.downNodeIds.contains(otherId) && !state.isDiskHung()
+    int otherId = election.timer.hasLiveLeader() ? NO_NODE : findOnlyOtherVoter();
+    return otherId != NO_NODE
+            && (state.downNodeIds.contains(otherId) || election.timer.hasFailedPreVotes())
+            && !state.isDiskHung()
         ? new Takeover.Offer(getTerm() + 1, getLastPosition().term(), otherId)
         : null;
   }

@@ -158,6 +158,7 @@ final class LayoutController {
         Maps.toMap(
             Layouts.listNodeIds(layout), id -> directory.getHeartbeat(id).getTakeoverReportsList()),
         demotions,
+        id -> directory.getHeartbeat(id).getIsReady(),
         shard -> directory.getLeadership(LeaderDirectory.getGroupId(shard)) != null);
   }
 

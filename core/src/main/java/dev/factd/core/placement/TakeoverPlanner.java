@@ -24,12 +24,14 @@ public final class TakeoverPlanner {
    * Returns the layout of the next generation, or empty if no grant starts or ends.
    *
    * @param reportsByNode may be outdated
+   * @param isReady tests a node
    * @param hasLeader tests a shard
    */
   public static Optional<ClusterLayout> planNextLayout(
       ClusterLayout layout,
       Map<Integer, List<TakeoverReport>> reportsByNode,
       DemotionPolicy nodes,
+      IntPredicate isReady,
       IntPredicate hasLeader) {
     ClusterLayout next = layout;
     for (Map.Entry<Integer, List<TakeoverReport>> entry : reportsByNode.entrySet()) {
@@ -37,7 +39,7 @@ public final class TakeoverPlanner {
         int shard = report.getShard();
         Optional<TakeoverRecord> record =
             report.hasOffer() && !hasLeader.test(shard)
-                ? planGrant(next, shard, entry.getKey(), report.getOffer(), nodes)
+                ? planGrant(next, shard, entry.getKey(), report.getOffer(), nodes, isReady)
                 : planSettlement(getRecord(next, shard), report.getLeadingTerm());
         if (record.isPresent()) {
           next =
@@ -52,18 +54,24 @@ public final class TakeoverPlanner {
   }
 
   private static Optional<TakeoverRecord> planGrant(
-      ClusterLayout layout, int shard, int survivorId, TakeoverOffer offer, DemotionPolicy nodes) {
+      ClusterLayout layout,
+      int shard,
+      int survivorId,
+      TakeoverOffer offer,
+      DemotionPolicy nodes,
+      IntPredicate isReady) {
+    int failedId = offer.getFailedVoterId();
     TakeoverRecord record = getRecord(layout, shard);
     // A pending shard may be founded again, in terms below those of its record.
     if (shard >= Layouts.getShardMap(layout).shardCount()
         || record.getTerm() != 0
         || offer.getLastEntryTerm() < record.getSettledTerm()
-        || !nodes.unresponsiveNodeIds().contains(offer.getFailedVoterId())) {
+        || (isReady.test(failedId) && !nodes.unresponsiveNodeIds().contains(failedId))) {
       return Optional.empty();
     }
     // The end of a move deletes every other replica.
     return Layouts.getDesiredReplicas(layout.getShards(shard)).stream()
-        .filter(id -> id != survivorId && nodes.servingNodeIds().contains(id))
+        .filter(id -> id != survivorId && id != failedId && nodes.servingNodeIds().contains(id))
         .filter(id -> !nodes.unresponsiveNodeIds().contains(id))
         .findFirst()
         .map(

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -124,6 +125,29 @@ class TakeoverTest {
       fixture.assertIsDefined(key);
       fixture.assertIsDefined(fixture.defineFact("after/"));
       context.cluster.startNode(fixture.failedId);
+      context.waitUntil(() -> fixture.listVoters().size() == 3);
+    }
+  }
+
+  /** A node sends heartbeats while it loads its data, which takes minutes for a large one. */
+  @Test
+  void survivorDoesNotWaitForAVoterThatIsStillStarting() {
+    try (Fixture fixture = Fixture.start(1)) {
+      TestCluster context = fixture.context;
+      String key = fixture.defineFact("before/");
+      context.cluster.crashNode(fixture.failedId);
+      context.network.dropMessages(matchNode(fixture.failedId, 0, fixture.getGroupId()));
+      context.cluster.startNode(fixture.failedId);
+      context.runFor(2_000);
+
+      context.cluster.startNode(fixture.partnerId);
+      context.runFor(10_000);
+
+      assertThat(fixture.listVoters())
+          .containsExactlyInAnyOrder(fixture.survivorId, fixture.partnerId);
+      fixture.assertIsDefined(key);
+      fixture.assertIsDefined(fixture.defineFact("after/"));
+      context.healNetwork();
       context.waitUntil(() -> fixture.listVoters().size() == 3);
     }
   }
