@@ -18,4 +18,4 @@ leaders to evict did not help, because the readers were on other nodes. Such a s
 
 **Cost.** Past the limit, a wait costs a scan of the table, and a shard runs one at a time. An evicted fact starts its backoff again. A record's annotations have one more field.
 
-**Tests.** `TaskEvictionTest`, and in `HeapBudgetTest`: `factIsRepairedWhileFailedFactsOfItsFunctionFillTheLimit`, `unrelatedWaitEndsWhileFactsWithoutAWorkerExceedTheLimit` and `staleFactsPastTheLimitGetTheirTasksLaterAndNoSweepMissesThem`.
+**Tests.** `TaskWindowTest`, and in `HeapBudgetTest`: `factIsRepairedWhileFailedFactsOfItsFunctionFillTheWindow`, `unrelatedWaitEndsWhileFactsWithoutAWorkerExceedTheWindow` and `staleFactsBeyondTheWindowGetTheirTasksLaterAndNoSweepMissesThem`.

@@ -20,4 +20,4 @@
 
 **Cost.** Facts that each have their own changed key reach the task limit at a quarter of the count. Below 1 GiB of heap, a lagging node depends on its own root replica sooner.
 
-**Tests.** `EvidenceFeedTest.retainedEntriesTakeAShareOfTheHeap`, and in `HeapBudgetTest`, `changedKeysCountTowardTheLimitOfTasks` and `longQueueOfTombstonesIsSweptEarly`.
+**Tests.** `EvidenceFeedTest.retainedEntriesTakeAShareOfTheHeap`, and in `HeapBudgetTest`, `changedKeysCountTowardTheWindow` and `longQueueOfTombstonesIsSweptEarly`.

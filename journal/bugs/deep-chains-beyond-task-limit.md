@@ -10,4 +10,4 @@ six samples showed 1 to 5 leases on 16 slots.
 
 **Not fixed.** A pass would have to skip the facts whose inputs are stale, and find each again when its input commits. That is a redesign of the passes, for a delay that more heap avoids.
 
-**Test.** `SlowInputLimitTest.deepChainsBeyondTheLimitTakeAtMostTwiceAsLong` is expected to fail.
+**Test.** `SlowInputWindowTest.deepChainsBeyondTheWindowTakeAtMostTwiceAsLong` is expected to fail.

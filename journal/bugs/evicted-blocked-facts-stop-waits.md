@@ -10,4 +10,4 @@
 
 **Cost.** Such a wait still lasts until the facts' next retry.
 
-**Test.** `TaskEvictionTest.evictedReadersOfABlockedInputDelayAnUnrelatedWaitOnlyUntilTheirRetry`.
+**Test.** `TaskWindowTest.releasedReadersOfABlockedInputDelayAnUnrelatedWaitOnlyUntilTheirRetry`.

@@ -12,5 +12,5 @@ from the beginning, with its own three waits. The work grows exponentially with 
 **Not fixed.** Keeping the request open would make the work linear, but would keep every chain in the heap while its reader is queued. Running evicted facts without
 a wait has the same effect on their weight. Both trade a delay for a risk of running out of heap.
 
-**Tests.** `EvictedFactWaitTest.failureSpreadsThroughChainsBeyondTheLimitWithinFiveSeconds` is expected to fail. Every 23rd seed from 23,000 now has a second run with 96 or 128 tasks for each shard,
+**Tests.** `StatusRowWaitTest.failureSpreadsThroughChainsBeyondTheWindowWithinFiveSeconds` is expected to fail. Every 23rd seed from 23,000 now has a second run with 96 or 128 tasks for each shard,
 and steps of 900 s. All of 700 runs with those settings passed.

@@ -10,4 +10,4 @@
 
 **Cost.** 8 bytes for each such key. A fact whose keys are unknown still waits for the pass.
 
-**Test.** `TaskEvictionTest.evictedFactIsQueuedWhenAKeyOfItsFailedInputChanges`.
+**Test.** `TaskWindowTest.releasedFactIsQueuedWhenAKeyOfItsFailedInputChanges`.

@@ -10,4 +10,4 @@
 
 **Cost.** While such facts are evicted, every wait lasts until their next retry, which is due every 30 s, and `dependents` needs `--include-unknown`.
 
-**Test.** `TaskEvictionTest.waitCoversEvictedReadersOfAnInputThatHasRunSince`.
+**Test.** `TaskWindowTest.waitCoversReleasedReadersOfAnInputThatHasRunSince`.

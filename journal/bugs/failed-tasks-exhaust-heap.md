@@ -16,4 +16,4 @@ kept running, but took over 90 s to fail them all, and some calls timed out. The
 
 **Cost.** Eviction starts at one FAILED fact for about 6 KiB of heap.
 
-**Test.** `TaskEvictionTest.failedTasksAreEvictedAlthoughAsManyQueuedOnesFit`.
+**Test.** `TaskWindowTest.failedTasksAreReleasedAlthoughAsManyQueuedOnesFit`.

@@ -16,4 +16,4 @@ limit was reached again. And a deleted input joined the wait again at each revis
 **Left.** An input that the limit has left out, and that needs an undefined fact, withdraws the reader only when there is room. Requesting the inputs in turn would rebuild their evicted tasks
 for as long as the limit is reached, for every such reader.
 
-**Tests.** `BatchReadLimitTest`.
+**Tests.** `BatchReadWindowTest`.

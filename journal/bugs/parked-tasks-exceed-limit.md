@@ -15,4 +15,4 @@ A task that has waited once stays, so a function with many consecutive reads sti
 
 **Left.** A task that another one waits for never ends in this way. Its request has reserved four of its ten units. Such readers, or the reserves of many functions, can still fill the highest level, and stop other repairs until the input returns.
 
-**Tests.** `SlowInputLimitTest`.
+**Tests.** `SlowInputWindowTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `BatchReadLimitTest.deleteOfAnInputThatWasValidDuringTheRunWithdrawsTheTotal`.
+**Test.** `BatchReadWindowTest.deleteOfAnInputThatWasValidDuringTheRunWithdrawsTheTotal`.

@@ -13,4 +13,4 @@ And if the first requested input was blocked, nothing looked at the others.
 
 **Cost.** At the limit, each blocked batch is checked once for each revision that a tick sees, within the tick's budget.
 
-**Tests.** In `TaskEvictionTest`: `totalWithMoreRemoteInputsThanItsCacheRunsWhileCyclesFillTheLimit` and `batchReaderOfADeletedFactIsWithdrawnWhileCyclesFillTheLimit`.
+**Tests.** In `TaskWindowTest`: `totalWithMoreRemoteInputsThanItsCacheRunsWhileCyclesFillTheWindow` and `batchReaderOfADeletedFactIsWithdrawnWhileCyclesFillTheWindow`.

@@ -21,4 +21,4 @@ With the fix switched on only 100, 300 or 600 s into the stalled term, it stalle
 
 **Cost.** Past the limit, a pass that skips facts can cost a second scan of the table.
 
-**Tests.** In `TaskEvictionTest`: `factsAmongFailingOnesAreRepairedWhileAnotherFunctionKeepsStartingPasses`, and the expected failure `failedInputKeepsItsBackoffWhileItsReadersExceedTheLimit`.
+**Tests.** In `TaskWindowTest`: `factsAmongFailingOnesAreRepairedWhileAnotherFunctionKeepsGoingStale`, and the expected failure `failedInputKeepsItsBackoffWhileItsReadersExceedTheWindow`.

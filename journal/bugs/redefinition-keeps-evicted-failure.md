@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `EvictedFactWaitTest.redefinedFactsDoNotKeepTheFailuresOfTheirEvictedTasks`.
+**Test.** `StatusRowWaitTest.redefinedFactsDoNotKeepTheFailuresOfTheirReleasedTasks`.

@@ -14,4 +14,4 @@ About 135 MB are live by then. The largest arrays, of 20 MiB together, belong to
 
 **Cost.** None below the limit.
 
-**Test.** `TaskEvictionTest.redefinitionsStayWithinTheLimit`.
+**Test.** `TaskWindowTest.redefinitionsStayWithinTheWindow`.

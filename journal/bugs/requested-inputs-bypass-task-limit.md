@@ -16,4 +16,4 @@ Now a function's reserve counts its tasks by their weight, only a skipped functi
 
 **Cost.** At the limit, a wide fact checks all its inputs again after each partial wait, and such a wait does not count as a sign of starvation.
 
-**Test.** `TaskEvictionTest.requestedInputsStayWithinTheLimit`.
+**Test.** `TaskWindowTest.requestedInputsStayWithinTheWindow`.

@@ -12,4 +12,4 @@
 
 **Cost.** At the limit, a pass keeps at most a sixteenth of the shard's share of tasks active.
 
-**Tests.** `TaskEvictionTest.retriesOfEvictedFactsDoNotDelayOtherFactsOfTheFunction` and `retriesDoNotDelayTheFirstFailureOfFactsWithoutATask`.
+**Tests.** `TaskWindowTest.retriesOfReleasedFactsDoNotDelayOtherFactsOfTheFunction` and `retriesDoNotDelayTheFirstFailureOfFactsWithoutATask`.

@@ -8,4 +8,4 @@
 
 **Not fixed.** The SDKs wait in many short calls, so only a new field of the public protocol could identify a wait. A longer pause would let a later wait reuse an earlier one's start, and end too early.
 
-**Test.** `EvictedFactWaitTest.slowPollsLetAnUnrelatedWaitEndWhileWritesGoOn` is expected to fail.
+**Test.** `StatusRowWaitTest.slowPollsLetAnUnrelatedWaitEndWhileWritesGoOn` is expected to fail.

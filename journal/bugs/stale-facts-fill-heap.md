@@ -15,4 +15,4 @@ An independent tester (a model) of this fix found that lookups still created tas
 **Cost.** The default backlog of defines is half as large. Past the limit, the stale count is too low. Waits and sweeps also paused there, which was
 [a bug of its own](blocked-facts-fill-task-limit.md). The inputs that queued repairs request always get tasks, since those repairs could not finish otherwise.
 
-**Test.** `HeapBudgetTest.staleFactsPastTheLimitGetTheirTasksLaterAndNoSweepMissesThem`.
+**Test.** `HeapBudgetTest.staleFactsBeyondTheWindowGetTheirTasksLaterAndNoSweepMissesThem`.

@@ -12,4 +12,4 @@
 
 **Regression.** A second tester (a model) deleted the bad input itself. After the sweep, a wait counted the facts that had not run again as FAILED. A sweep now clears the logged failure of each fact whose run has a changed key.
 
-**Tests.** In `EvictedFactWaitTest`: `sweepOfAnUnrelatedTombstoneLeavesEvictedFactsFailed` and `sweepOfADeletedInputDoesNotMakeEvictedFactsFailedAgain`.
+**Tests.** In `StatusRowWaitTest`: `sweepOfAnUnrelatedTombstoneLeavesReleasedFactsFailed` and `sweepOfADeletedInputDoesNotMakeReleasedFactsFailedAgain`.

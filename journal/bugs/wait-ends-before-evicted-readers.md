@@ -15,4 +15,4 @@
 **Cost.** If the node has no replica of the input, the wait cannot know, and goes on while the input is blocked. Each check probes every local replica, because a hash does not determine the shard.
 A replica that lags by more than the wait's last 250 ms could still hide the commit, until [a later fix](wait-trusts-lagging-input-status.md).
 
-**Tests.** In `EvictedFactWaitTest`: `waitCoversEvictedReadersOnceTheirInputHasCommitted`, `waitCoversEvictedReadersOfAnInputThatNeededAnUndefinedFact` and `waitCoversEvictedReadersOfAnInputWithoutALocalReplica`.
+**Tests.** In `StatusRowWaitTest`: `waitCoversReleasedReadersOnceTheirInputHasCommitted`, `waitCoversReleasedReadersOfAnInputThatNeededAnUndefinedFact` and `waitCoversReleasedReadersOfAnInputWithoutALocalReplica`.

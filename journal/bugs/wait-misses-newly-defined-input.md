@@ -12,4 +12,4 @@
 
 An independent tester (a model) saw neither the bug nor this cost on two real nodes with 56,000 readers, for an unknown reason.
 
-**Test.** `EvictedFactWaitTest.waitCoversEvictedReadersOfANewlyDefinedInputWithoutALocalReplica`.
+**Test.** `StatusRowWaitTest.waitCoversReleasedReadersOfANewlyDefinedInputWithoutALocalReplica`.

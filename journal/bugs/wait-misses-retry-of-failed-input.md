@@ -10,4 +10,4 @@
 
 **Cost.** 9 bytes in such a record. If the reader's leader has no replica of the input, the wait goes on while the input fails.
 
-**Test.** `EvictedFactWaitTest.waitCoversEvictedReadersOfAFailedInputWhoseRetrySucceeds`.
+**Test.** `StatusRowWaitTest.waitCoversReleasedReadersOfAFailedInputWhoseRetrySucceeds`.

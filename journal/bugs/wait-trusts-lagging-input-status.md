@@ -16,5 +16,5 @@ The check of an evicted fact also ignores a copy of the input that a split has l
 **Cost.** `ShardProgress` and `ShardMessage` each have two new fields. While a wait has facts of unknown dependence, their leader exchanges one more message with each input's leader every 100 ms.
 A hash does not determine the shard, so with evicted blocked facts any lagging replica on their leader's node delays the wait. A leader of 0.4.0 sends no versions, and is believed.
 
-**Tests.** In `EvictedFactWaitTest`: `waitCoversEvictedReadersOfAnInputWhoseLocalReplicaLags` and `waitCoversReadersBelowTheLimitWhileTheUpdatesOfTheirInputAreDelayed`.
+**Tests.** In `StatusRowWaitTest`: `waitCoversReleasedReadersOfAnInputWhoseLocalReplicaLags` and `waitCoversReadersWithinTheWindowWhileTheUpdatesOfTheirInputAreDelayed`.
 `continuousCommitsInTheShardOfABlockedInputLetAnUnrelatedWaitEnd` checks that waits still end.

@@ -14,5 +14,5 @@ A shortage of heap no longer keeps the run's keys, which are off-heap, from bein
 
 **Cost.** A record's annotations have two more fields. While writes go on, each eviction writes the record again, so about every 30 s.
 
-**Tests.** In `TaskEvictionTest`: `waitEndsAfterMoreDependentsHaveFailedThanTheLimit`, `evictedFactsBehindAWideFailedInputDelayAnUnrelatedWaitUntilTheirRetry`, `heapShortageDoesNotMakeEvictedFactsDelayAnUnrelatedWait`,
-and for the failed attempt `evictedFactsDoNotCountAsFailedAfterTheirInputIsCorrected` and `evictedFactsBehindAWideInputDoNotCountAsFailedInAWaitAfterItsCorrection`.
+**Tests.** In `TaskWindowTest`: `waitEndsAfterMoreDependentsHaveFailedThanTheWindow`, `releasedFactsBehindAWideFailedInputDelayAnUnrelatedWaitUntilTheirRetry`, `heapShortageDoesNotMakeReleasedFactsDelayAnUnrelatedWait`,
+and for the failed attempt `releasedFactsDoNotCountAsFailedAfterTheirInputIsCorrected` and `releasedFactsBehindAWideInputDoNotCountAsFailedInAWaitAfterItsCorrection`.

@@ -10,4 +10,4 @@
 
 **Cost.** Cycles can take more of the heap than other failures.
 
-**Test.** `TaskEvictionTest.cyclesBelowTheLimitDoNotStopOtherRepairs`.
+**Test.** `TaskWindowTest.cyclesWithinTheWindowDoNotStopOtherRepairs`.

@@ -14,7 +14,7 @@ before it loads a snapshot, and skips the history of a snapshot that it no longe
 **Result.** The same run passes, and a node has 118 MB live instead of 150 MB.
 
 **With stale facts.** Beside a full history, 224,000 stale facts still exhausted that heap. While the history takes over a sixth of the heap, which needs a heap below 432 MiB,
-the limits of tasks and of stale facts are therefore halved (`HeapBudgetTest.largeWriteHistoryHalvesTheLimitOfTasks`).
+the limits of tasks and of stale facts are therefore halved (`HeapBudgetTest.largeWriteHistoryHalvesTheWindow`).
 The node then took 1.5 million redefinitions, refused further ones for lack of memory, and repaired all facts.
 
 **Cost.** A retry that reaches a node during its snapshot load goes to the leader.

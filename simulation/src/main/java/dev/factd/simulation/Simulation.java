@@ -129,11 +129,11 @@ public final class Simulation {
       Scheduler scheduler, ClusterSettings settings, long seed) {
     // A shard's reserve is a sixteenth of its share, and must hold a task with an attempt.
     int shardCount = hasSplits(seed) ? MAX_SHARD_COUNT_AFTER_SPLITS : settings.shardCount();
-    long maxTaskCount = shardCount * scheduler.drawElement(List.of(96L, 128L));
-    scheduler.trace(() -> "maxTaskCount=" + maxTaskCount);
+    long windowSize = shardCount * scheduler.drawElement(List.of(96L, 128L));
+    scheduler.trace(() -> "windowSize=" + windowSize);
     return MemoryLimit.newBuilder()
         .setKind(MemoryLimit.Kind.KIND_HEAP)
-        .setLimitBytes(maxTaskCount * HeapBudgets.HEAP_BYTES_PER_TASK)
+        .setLimitBytes(windowSize * HeapBudgets.HEAP_BYTES_PER_TASK)
         .setUsedBytes(-(1L << 40))
         .build();
   }

@@ -51,9 +51,9 @@ public final class HeapBudgets {
     historyBytes = byteCount;
   }
 
-  /** Halves a limit of stale facts while the write history takes over a sixth of the heap. */
-  public long scaleTaskLimit(long taskLimit) {
-    return historyBytes > heapBytes / HISTORY_DIVISOR ? Math.ceilDiv(taskLimit, 2) : taskLimit;
+  /** Halves a limit of repairs while the write history takes over a sixth of the heap. */
+  public long scaleRepairLimit(long limit) {
+    return historyBytes > heapBytes / HISTORY_DIVISOR ? Math.ceilDiv(limit, 2) : limit;
   }
 
   /** Returns the bytes that a node's unfinished requests may have. */
@@ -106,14 +106,9 @@ public final class HeapBudgets {
     return heapBytes / HEAP_BYTES_PER_TOMBSTONE;
   }
 
-  /** Returns the number of tasks that the node's leaders may have together. */
-  public long getMaxTaskCount() {
-    return scaleTaskLimit(heapBytes / HEAP_BYTES_PER_TASK);
-  }
-
-  /** Returns an equal share of {@link #getMaxTaskCount} among the node's replicas. */
-  public long getTaskShare() {
-    return getMaxTaskCount() / replicaCount;
+  /** Returns the number of queued tasks that fit into the window of one shard. */
+  public long getWindowSize() {
+    return scaleRepairLimit(heapBytes / HEAP_BYTES_PER_TASK) / replicaCount;
   }
 
   /**

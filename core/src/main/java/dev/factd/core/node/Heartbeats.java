@@ -62,7 +62,7 @@ final class Heartbeats {
                 .memory
                 .admission
                 .getBudgets()
-                .scaleTaskLimit(member.getConfig().maxStaleFactCount());
+                .scaleRepairLimit(member.getConfig().maxStaleFactCount());
     for (ShardReplica replica : member.shards.getReplicas()) {
       addLeadership(heartbeat, replica.getLeadership(), isBacklogFull);
     }

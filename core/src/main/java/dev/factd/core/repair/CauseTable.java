@@ -41,7 +41,7 @@ final class CauseTable {
   private static final int MAX_STORM_COUNT = 5;
 
   private final LeaderTerm term;
-  private final LongSupplier taskShare;
+  private final LongSupplier windowSize;
   // In order of expiryNanos.
   private final Long2ObjectLinkedOpenHashMap<Cause> causes = new Long2ObjectLinkedOpenHashMap<>();
   // The latest first. May hold causes that are no longer active.
@@ -52,10 +52,10 @@ final class CauseTable {
   // The total size of all linkedCauses. Invariant: a cause that has a link is in activeCauses.
   private long linkCount;
 
-  /** {@code taskShare} supplies the shard's share of the node's limit of tasks. */
-  CauseTable(LeaderTerm term, LongSupplier taskShare) {
+  /** {@code windowSize} supplies the size of the {@link TaskWindow}. */
+  CauseTable(LeaderTerm term, LongSupplier windowSize) {
     this.term = term;
-    this.taskShare = taskShare;
+    this.windowSize = windowSize;
     this.longHoldEndNanos = term.loop().getNanoTime();
   }
 
@@ -76,7 +76,7 @@ final class CauseTable {
 
   /** Like {@link #getCause}, for a stale fact. Beyond a limit, further keys share one cause. */
   Cause selectCause(long keyHash) {
-    if (usedCauseCount >= Math.max(MIN_CAUSE_LIMIT, taskShare.getAsLong() / TASKS_PER_CAUSE)) {
+    if (usedCauseCount >= Math.max(MIN_CAUSE_LIMIT, windowSize.getAsLong() / TASKS_PER_CAUSE)) {
       Cause cause = causes.get(keyHash);
       if (isKey(FunctionBuckets.getCauseKey(keyHash)) && (cause == null || cause.taskCount == 0)) {
         return getCause(StaleFinder.BULK_KEY);
@@ -132,7 +132,7 @@ final class CauseTable {
    */
   void linkCauses(Cause cause, Cause other) {
     boolean canLink =
-        linkCount < taskShare.getAsLong() / TASKS_PER_LINK
+        linkCount < windowSize.getAsLong() / TASKS_PER_LINK
             || (cause.linkedCauses.isEmpty() && other.activeCount > 0);
     if (canLink && !cause.equals(other) && cause.linkedCauses.add(other)) {
       linkCount++;

@@ -95,7 +95,7 @@ public final class ShardRepairs {
     CoalescedTask schedulerStep = new CoalescedTask(term.loop(), this::runScheduler);
     CoalescedTask publication = new CoalescedTask(term.loop(), this::runPublisher);
     HeapBudgets budgets = host.getMemoryAdmission().getBudgets();
-    LongSupplier windowSize = budgets::getTaskShare;
+    LongSupplier windowSize = budgets::getWindowSize;
     queue = new TaskQueue(schedulerStep);
     index = new DependencyIndex(term);
     causes = new CauseTable(term, windowSize);

@@ -27,7 +27,7 @@ public final class RandomGraph {
     WIDE,
     /** Each fact reads its predecessor. */
     DEEP,
-    /** Hundreds of facts, which exceed a small task limit. */
+    /** Hundreds of facts, which exceed a small window of tasks. */
     MEDIUM,
     /** Thousands of facts, so that queues, batches and windows reach their limits. */
     LARGE
@@ -71,7 +71,7 @@ public final class RandomGraph {
             .toList();
     // In a large graph, nearly every fact would otherwise depend on a cycle or a failure.
     double defectScale = shape == Shape.LARGE ? 0.01 : 1;
-    // The facts of a cycle keep their tasks, so they must fit into the task limit.
+    // The facts of a cycle keep their tasks, so they must fit into the window.
     double cycleScale = shape == Shape.MEDIUM ? 0.1 : defectScale;
     cycleProbability = cycleScale * scheduler.drawElement(List.of(0.0, 0.0, 0.05, 0.3));
     failureProbability = defectScale * scheduler.drawElement(List.of(0.0, 0.0, 0.1));

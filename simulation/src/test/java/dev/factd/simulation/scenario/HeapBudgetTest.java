@@ -44,23 +44,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stale facts, leases, results and requests take a bounded part of the heap. */
 class HeapBudgetTest {
-  private static final int MAX_TASK_COUNT = 256;
+  private static final int WINDOW_SIZE = 256;
   private static final int VALUE_BYTES = 100_000;
 
   /** A lookup may queue a repair, so one case leaves all facts but the last to the scan. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 4 * MAX_TASK_COUNT})
-  void staleFactsPastTheLimitGetTheirTasksLaterAndNoSweepMissesThem(int lookupCount) {
+  @ValueSource(ints = {1, 4 * WINDOW_SIZE})
+  void staleFactsBeyondTheWindowGetTheirTasksLaterAndNoSweepMissesThem(int lookupCount) {
     try (TestCluster context = new TestCluster(1, 1, 1 << 30, 200)) {
       context.putEvidence("rate", 1);
-      List<String> keys = defineQuotes(context, 4 * MAX_TASK_COUNT, Key.ofEvidence("rate"));
+      List<String> keys = defineQuotes(context, 4 * WINDOW_SIZE, Key.ofEvidence("rate"));
       commitAll(context, keys.size());
-      setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      setHeapBytes(context, WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK);
 
       context.writeChange(Change.newBuilder().setDeleteEvidence("rate").build());
       context.runFor(3_000);
 
-      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(2 * MAX_TASK_COUNT);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(2 * WINDOW_SIZE);
       assertThat(getLeaderStatus(context).getStaleCount()).isEqualTo(keys.size());
       assertThat(context.getStatus(0).getTombstoneCount()).isZero();
       assertThat(keys.subList(keys.size() - lookupCount, keys.size()))
@@ -76,17 +76,17 @@ class HeapBudgetTest {
   }
 
   @Test
-  void changedKeysCountTowardTheLimitOfTasks() {
+  void changedKeysCountTowardTheWindow() {
     try (TestCluster context = new TestCluster(1)) {
       List<String> keys =
-          IntStream.range(0, MAX_TASK_COUNT / 2).mapToObj(index -> "quote/" + index).toList();
+          IntStream.range(0, WINDOW_SIZE / 2).mapToObj(index -> "quote/" + index).toList();
       keys.forEach(key -> context.defineFact(key, Key.ofEvidence("rate/" + key)));
       commitAll(context, keys.size());
-      setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      setHeapBytes(context, WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK);
 
       keys.forEach(key -> context.putEvidence("rate/" + key, 1));
 
-      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(MAX_TASK_COUNT / 3);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(WINDOW_SIZE / 3);
       context.startWorker();
       context.runFor(3_000);
       assertThat(keys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2);
@@ -96,21 +96,21 @@ class HeapBudgetTest {
 
   /** The history has 40 bytes for each key of a write that overlaps an earlier one. */
   @Test
-  void largeWriteHistoryHalvesTheLimitOfTasks() {
+  void largeWriteHistoryHalvesTheWindow() {
     try (TestCluster context = new TestCluster(1)) {
-      commitAll(context, defineQuotes(context, MAX_TASK_COUNT, Key.ofEvidence("rate")).size());
+      commitAll(context, defineQuotes(context, WINDOW_SIZE, Key.ofEvidence("rate")).size());
       WriteRequest.Builder deletes = WriteRequest.newBuilder();
       IntStream.range(0, 2_048)
           .forEach(index -> deletes.addChangesBuilder().setDeleteEvidence("row/" + index));
       WriteRequest.Builder request = context.writer.assignWriteId(deletes).toBuilder();
       request.getIdBuilder().setOverlapsEarlierWrite(true);
       context.waitFor(context.getApi(0).write(request.build()));
-      setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      setHeapBytes(context, WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK);
 
       context.putEvidence("rate", 1);
       context.runFor(1_000);
 
-      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(MAX_TASK_COUNT * 2 / 3);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(WINDOW_SIZE * 2 / 3);
     }
   }
 
@@ -141,18 +141,18 @@ class HeapBudgetTest {
       Program tax = new Program("tax", List.of(new Program.Read(Key.ofEvidence("vat"))), 1_000, 0);
       List<String> taxKeys = IntStream.range(0, 100).mapToObj(index -> "tax/" + index).toList();
       taxKeys.forEach(key -> context.defineFact(key, tax));
-      List<String> keys = defineQuotes(context, 12 * MAX_TASK_COUNT, Key.ofEvidence("rate"));
+      List<String> keys = defineQuotes(context, 12 * WINDOW_SIZE, Key.ofEvidence("rate"));
       commitAll(context, keys.size() + taxKeys.size());
       context.functionVersions.remove(TestCluster.FUNCTION);
       context.startWorker();
-      setHeapBytes(context, 8 * MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      setHeapBytes(context, 8 * WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK);
       context.putEvidence("rate", 1);
       keys.forEach(key -> context.lookupFact(SHARD_LEADER, key));
 
       context.putEvidence("vat", 1);
       context.runFor(2_000);
 
-      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(10 * MAX_TASK_COUNT);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(10 * WINDOW_SIZE);
       assertThat(taxKeys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2);
     }
   }
@@ -177,7 +177,7 @@ class HeapBudgetTest {
   }
 
   @Test
-  void factIsRepairedWhileFailedFactsOfItsFunctionFillTheLimit() {
+  void factIsRepairedWhileFailedFactsOfItsFunctionFillTheWindow() {
     try (TestCluster context = new TestCluster(1)) {
       Program failing =
           new Program(
@@ -185,8 +185,8 @@ class HeapBudgetTest {
       context.putEvidence("cost", 7);
       context.defineQuote();
       context.startWorker();
-      IntStream.range(0, MAX_TASK_COUNT).forEach(index -> context.defineFact("f" + index, failing));
-      setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      IntStream.range(0, WINDOW_SIZE).forEach(index -> context.defineFact("f" + index, failing));
+      setHeapBytes(context, WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK);
       assertThat(context.collectNotices("quote")).hasSize(1);
 
       context.putEvidence("rate", 2);
@@ -197,10 +197,10 @@ class HeapBudgetTest {
   }
 
   @Test
-  void unrelatedWaitEndsWhileFactsWithoutAWorkerExceedTheLimit() {
+  void unrelatedWaitEndsWhileFactsWithoutAWorkerExceedTheWindow() {
     try (TestCluster context = new TestCluster(1)) {
-      commitAll(context, defineQuotes(context, 2 * MAX_TASK_COUNT, Key.ofEvidence("rate")).size());
-      setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      commitAll(context, defineQuotes(context, 2 * WINDOW_SIZE, Key.ofEvidence("rate")).size());
+      setHeapBytes(context, WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK);
       context.putEvidence("rate", 1);
 
       WaitForRepairsRequest request =
@@ -222,14 +222,14 @@ class HeapBudgetTest {
       Program tax = new Program("tax", List.of(new Program.Read(Key.ofEvidence("vat"))), 1_000, 0);
       List<String> taxKeys = IntStream.range(0, 20).mapToObj(index -> "tax/" + index).toList();
       taxKeys.forEach(key -> context.defineFact(key, tax));
-      List<String> keys = defineQuotes(context, 36 * MAX_TASK_COUNT, Key.ofEvidence("rate"));
+      List<String> keys = defineQuotes(context, 36 * WINDOW_SIZE, Key.ofEvidence("rate"));
       context.startWorker();
       keys.forEach(context::waitUntilValid);
       taxKeys.forEach(context::waitUntilValid);
       // The worker reconnects without the function of the quotes.
       context.functionVersions.remove(TestCluster.FUNCTION);
       context.runFor(2_000);
-      setHeapBytes(context, 8 * MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      setHeapBytes(context, 8 * WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK);
       context.putEvidence("rate", 1);
       context.runFor(1_000);
 

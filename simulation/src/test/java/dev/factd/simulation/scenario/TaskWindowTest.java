@@ -29,8 +29,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** More facts are FAILED or blocked than a node may have tasks. */
-class TaskEvictionTest {
-  private static final int MAX_TASK_COUNT = 64;
+class TaskWindowTest {
+  private static final int WINDOW_SIZE = 64;
   private static final long INVALID_VALUE = 13;
   private static final String COST_FUNCTION = "cost";
   private static final Key RATE = Key.ofEvidence("rate");
@@ -41,13 +41,13 @@ class TaskEvictionTest {
   @SeededTest
   void allFailingFactsAreWithdrawnAndLaterRepaired(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
-      List<String> keys = commitQuotes(context, 4 * MAX_TASK_COUNT);
+      List<String> keys = commitQuotes(context, 4 * WINDOW_SIZE);
 
       context.putEvidence("rate", INVALID_VALUE);
       context.runFor(3_000);
 
       assertThat(keys).allMatch(key -> getLastNotice(context, key).getIsWithdrawn());
-      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(2 * MAX_TASK_COUNT);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(2 * WINDOW_SIZE);
       assertThat(waitForPut(context, "other", 1)).isEqualTo(DONE);
       keys.stream().limit(10).forEach(key -> context.waitForStatus(key, FACT_STATUS_FAILED));
       assertThat(waitForPut(context, "rate", 2)).isEqualTo(DONE);
@@ -57,12 +57,12 @@ class TaskEvictionTest {
 
   /** These facts have no commit, so only their failed runs show what they depend on. */
   @SeededTest
-  void evictedFactsStayDependentsOfWhatTheirRunsRead(long seed) {
+  void releasedFactsStayDependentsOfWhatTheirRunsRead(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.putEvidence("rate", INVALID_VALUE);
-      List<String> keys = defineFacts(context, 4 * MAX_TASK_COUNT, QUOTE);
+      List<String> keys = defineFacts(context, 4 * WINDOW_SIZE, QUOTE);
       context.startWorker();
-      limitTasks(context);
+      shrinkWindow(context);
       context.electLeader(SHARD_GROUP, 0);
       context.runFor(5_000);
 
@@ -81,14 +81,14 @@ class TaskEvictionTest {
 
   /** A first definition is no revision. */
   @Test
-  void evictedFactsAreRepairedAfterTheirInputIsDefined() {
+  void releasedFactsAreRepairedAfterTheirInputIsDefined() {
     try (TestCluster context = new TestCluster(1)) {
-      defineFacts(context, 2 * MAX_TASK_COUNT, new Program("missing", List.of(), 10, 0));
+      defineFacts(context, 2 * WINDOW_SIZE, new Program("missing", List.of(), 10, 0));
       List<String> keys =
-          IntStream.range(0, 2 * MAX_TASK_COUNT).mapToObj(index -> "total/" + index).toList();
+          IntStream.range(0, 2 * WINDOW_SIZE).mapToObj(index -> "total/" + index).toList();
       keys.forEach(key -> context.defineFact(key, Key.ofFact("cost")));
       context.startWorker();
-      limitTasks(context);
+      shrinkWindow(context);
       context.electLeader(SHARD_GROUP, 0);
       context.runFor(3_000);
 
@@ -99,7 +99,7 @@ class TaskEvictionTest {
     }
   }
 
-  /** Shard 1 can evict none of its tasks while the blocked tasks of shard 0 wait for them. */
+  /** Shard 1 can release none of its tasks while the blocked tasks of shard 0 wait for them. */
   @Test
   void shardRepairsAFactWhileBlockedReadersNeedAllItsTasks() {
     try (TestCluster context = new TestCluster(1, 2)) {
@@ -109,13 +109,13 @@ class TaskEvictionTest {
       context.startWorker();
       context.waitUntilValid(quote);
       context.putEvidence("rate", INVALID_VALUE);
-      for (int index = 0; index < MAX_TASK_COUNT; index++) {
+      for (int index = 0; index < WINDOW_SIZE; index++) {
         String cost = context.findKey("cost/" + index + "/", 1);
         context.defineFact(cost, QUOTE);
         context.defineFact(context.findKey("total/" + index + "/", 0), Key.ofFact(cost));
       }
       context.runFor(1_000);
-      limitTasks(context);
+      shrinkWindow(context);
 
       context.putEvidence("vat", 1);
 
@@ -124,21 +124,21 @@ class TaskEvictionTest {
   }
 
   @Test
-  void cyclesTakeNoMoreTasksThanTheLimit() {
+  void cyclesTakeNoMoreTasksThanTheWindow() {
     try (TestCluster context = new TestCluster(1)) {
-      for (int index = 0; index < 4 * MAX_TASK_COUNT; index++) {
+      for (int index = 0; index < 4 * WINDOW_SIZE; index++) {
         context.defineFact("quote/" + index, Key.ofFact("quote/" + index));
       }
-      limitTasks(context);
+      shrinkWindow(context);
       context.electLeader(SHARD_GROUP, 0);
       context.electLeader(SHARD_GROUP, TestCluster.SHARD_LEADER);
       context.startWorker();
 
       context.runFor(20_000);
 
-      assertThat(getLeaderStatus(context).getTaskCount()).isLessThanOrEqualTo(2L * MAX_TASK_COUNT);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThanOrEqualTo(2L * WINDOW_SIZE);
       assertThat(getLeaderStatus(context).getFunctions(0).getFailedCount())
-          .isEqualTo(4 * MAX_TASK_COUNT);
+          .isEqualTo(4 * WINDOW_SIZE);
     }
   }
 
@@ -161,19 +161,19 @@ class TaskEvictionTest {
   }
 
   @SeededTest
-  void waitEndsAfterMoreDependentsHaveFailedThanTheLimit(long seed) {
+  void waitEndsAfterMoreDependentsHaveFailedThanTheWindow(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
-      commitQuotes(context, 2 * MAX_TASK_COUNT);
+      commitQuotes(context, 2 * WINDOW_SIZE);
 
       assertThat(waitForPut(context, "rate", INVALID_VALUE))
-          .isEqualTo(DONE.toBuilder().setFailedCount(2 * MAX_TASK_COUNT).build());
+          .isEqualTo(DONE.toBuilder().setFailedCount(2 * WINDOW_SIZE).build());
     }
   }
 
   @SeededTest
-  void evictedFactsDoNotCountAsFailedAfterTheirInputIsCorrected(long seed) {
+  void releasedFactsDoNotCountAsFailedAfterTheirInputIsCorrected(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
-      List<String> keys = commitQuotes(context, 4 * MAX_TASK_COUNT);
+      List<String> keys = commitQuotes(context, 4 * WINDOW_SIZE);
       long revision = context.putEvidence("rate", INVALID_VALUE).getRevision();
       assertThat(waitForRepairs(context, revision, 5_000).getFailedCount()).isEqualTo(keys.size());
       context.functionVersions.put(FUNCTION, 2);
@@ -189,7 +189,7 @@ class TaskEvictionTest {
 
   /** The records of these facts do not have the keys of their runs. */
   @SeededTest
-  void evictedFactsBehindAWideInputDoNotCountAsFailedInAWaitAfterItsCorrection(long seed) {
+  void releasedFactsBehindAWideInputDoNotCountAsFailedInAWaitAfterItsCorrection(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       List<String> keys = commitReadersOfWideInput(context);
       long revision = context.putEvidence("rate", INVALID_VALUE).getRevision();
@@ -206,7 +206,7 @@ class TaskEvictionTest {
   }
 
   @SeededTest
-  void evictedFactsBehindAWideFailedInputDelayAnUnrelatedWaitUntilTheirRetry(long seed) {
+  void releasedFactsBehindAWideFailedInputDelayAnUnrelatedWaitUntilTheirRetry(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       List<String> keys = commitReadersOfWideInput(context);
       assertThat(waitForPut(context, "rate", INVALID_VALUE))
@@ -222,25 +222,25 @@ class TaskEvictionTest {
   }
 
   @SeededTest
-  void failedTasksAreEvictedAlthoughAsManyQueuedOnesFit(long seed) {
+  void failedTasksAreReleasedAlthoughAsManyQueuedOnesFit(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
-      List<String> keys = commitQuotes(context, MAX_TASK_COUNT * 3 / 4);
+      List<String> keys = commitQuotes(context, WINDOW_SIZE * 3 / 4);
 
       context.putEvidence("rate", INVALID_VALUE);
       context.runFor(3_000);
 
       assertThat(keys).allMatch(key -> getLastNotice(context, key).getIsWithdrawn());
-      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(MAX_TASK_COUNT / 3);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(WINDOW_SIZE / 3);
     }
   }
 
   @Test
-  void heapShortageDoesNotMakeEvictedFactsDelayAnUnrelatedWait() {
+  void heapShortageDoesNotMakeReleasedFactsDelayAnUnrelatedWait() {
     try (TestCluster context = new TestCluster(1)) {
       context.putEvidence("rate", 1);
       context.putEvidence("other", 1);
-      commitQuotes(context, 4 * MAX_TASK_COUNT);
-      long heapBytes = MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK;
+      commitQuotes(context, 4 * WINDOW_SIZE);
+      long heapBytes = WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK;
       MemoryLimit heap =
           MemoryLimit.newBuilder()
               .setLimitBytes(heapBytes)
@@ -262,7 +262,7 @@ class TaskEvictionTest {
           defineFacts(context, 2_000, new Program(FUNCTION, QUOTE.steps(), 1_000, 100_000_000));
       context.startWorker();
       context.runFor(20_000);
-      setHeapBytes(context, 16 * MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      setHeapBytes(context, 16 * WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK);
 
       long revision = context.putEvidence("rate", INVALID_VALUE).getRevision();
 
@@ -273,14 +273,14 @@ class TaskEvictionTest {
 
   /** The worker needs 12 s to retry the failed facts. */
   @Test
-  void retriesOfEvictedFactsDoNotDelayOtherFactsOfTheFunction() {
+  void retriesOfReleasedFactsDoNotDelayOtherFactsOfTheFunction() {
     try (TestCluster context = new TestCluster(1)) {
       List<String> healthyKeys = IntStream.range(0, 4).mapToObj(index -> "fee/" + index).toList();
       healthyKeys.forEach(key -> context.defineFact(key, Key.ofEvidence("vat")));
       defineFacts(context, 2_000, new Program(FUNCTION, QUOTE.steps(), 1_000, 100_000_000));
       context.startWorker();
       context.runFor(20_000);
-      setHeapBytes(context, 8 * MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      setHeapBytes(context, 8 * WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK);
       context.putEvidence("rate", INVALID_VALUE);
       context.runFor(60_000);
 
@@ -296,14 +296,14 @@ class TaskEvictionTest {
   }
 
   @SeededTest
-  void redefinitionsStayWithinTheLimit(long seed) {
+  void redefinitionsStayWithinTheWindow(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       List<String> keys =
-          IntStream.range(0, 8 * MAX_TASK_COUNT).mapToObj(index -> "fee/" + index).toList();
+          IntStream.range(0, 8 * WINDOW_SIZE).mapToObj(index -> "fee/" + index).toList();
       DefineRequest firstHalf = context.createDefineRequest(keys.subList(0, keys.size() / 2));
       context.callWithRetries(api -> api.define(firstHalf));
       ManualWorker idleWorker = new ManualWorker(context, TestCluster.SHARD_LEADER);
-      limitTasks(context);
+      shrinkWindow(context);
       List<Change> changes =
           context.createDefineRequest(keys).getDefinitionsList().stream()
               .map(definition -> Change.newBuilder().setRedefineFact(definition).build())
@@ -317,9 +317,7 @@ class TaskEvictionTest {
       long revision = context.waitFor(context.getApi(0).write(request)).getRevision();
 
       assertThat(waitForRepairs(context, revision, 1_000).getStaleCount()).isEqualTo(keys.size());
-      assertThat(getLeaderStatus(context).getTaskCount())
-          .isPositive()
-          .isLessThan(2 * MAX_TASK_COUNT);
+      assertThat(getLeaderStatus(context).getTaskCount()).isPositive().isLessThan(2 * WINDOW_SIZE);
       idleWorker.close();
       context.startWorker();
       assertThat(waitForRepairs(context, revision, 10_000)).isEqualTo(DONE);
@@ -329,7 +327,7 @@ class TaskEvictionTest {
 
   /** The worker needs 6 s for the quotes. */
   @SeededTest
-  void requestedInputsStayWithinTheLimit(long seed) {
+  void requestedInputsStayWithinTheWindow(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       List<String> quotes =
           defineFacts(context, 1_000, new Program(FUNCTION, QUOTE.steps(), 1_000, 100_000_000));
@@ -342,14 +340,14 @@ class TaskEvictionTest {
       context.defineFact("sum", totals.toArray(Key[]::new));
       context.startWorker();
       context.waitUntilValid("sum");
-      setHeapBytes(context, 4 * MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+      setHeapBytes(context, 4 * WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK);
 
       long revision = context.putEvidence("rate", 2).getRevision();
 
       for (int step = 0; step < 100; step++) {
         context.lookupFact(0, "sum");
         context.runFor(50);
-        assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(6 * MAX_TASK_COUNT);
+        assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(6 * WINDOW_SIZE);
       }
       assertThat(waitForRepairs(context, revision, 15_000)).isEqualTo(DONE);
     }
@@ -357,7 +355,7 @@ class TaskEvictionTest {
 
   /** The offers have no commit, and the rate is a key of their input only. */
   @SeededTest
-  void evictedFactIsQueuedWhenAKeyOfItsFailedInputChanges(long seed) {
+  void releasedFactIsQueuedWhenAKeyOfItsFailedInputChanges(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.putEvidence("rate", INVALID_VALUE);
       context.defineFact("cost", QUOTE);
@@ -365,8 +363,8 @@ class TaskEvictionTest {
       offers.forEach(key -> context.defineFact(key, Key.ofFact("cost")));
       context.startWorker();
       context.runFor(1_000);
-      defineFacts(context, 4 * MAX_TASK_COUNT, new Program("missing", List.of(), 10, 0));
-      limitTasks(context);
+      defineFacts(context, 4 * WINDOW_SIZE, new Program("missing", List.of(), 10, 0));
+      shrinkWindow(context);
       context.runFor(1_000);
 
       context.putEvidence("rate", 2);
@@ -376,9 +374,9 @@ class TaskEvictionTest {
     }
   }
 
-  /** The cost has no worker when its readers are evicted, so they do not inherit the rate. */
+  /** The cost has no worker when its readers are released, so they do not inherit the rate. */
   @SeededTest
-  void waitCoversEvictedReadersOfAnInputThatHasRunSince(long seed) {
+  void waitCoversReleasedReadersOfAnInputThatHasRunSince(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.putEvidence("rate", INVALID_VALUE);
       context.defineFact("cost", new Program(COST_FUNCTION, QUOTE.steps(), 1_000, 0));
@@ -410,7 +408,7 @@ class TaskEvictionTest {
   }
 
   @SeededTest
-  void evictedReadersOfABlockedInputDelayAnUnrelatedWaitOnlyUntilTheirRetry(long seed) {
+  void releasedReadersOfABlockedInputDelayAnUnrelatedWaitOnlyUntilTheirRetry(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       List<Program.Step> steps = new ArrayList<>();
       IntStream.range(0, 300)
@@ -431,10 +429,10 @@ class TaskEvictionTest {
 
   /** By their weight, the cycles exceed every level. */
   @Test
-  void cyclesBelowTheLimitDoNotStopOtherRepairs() {
+  void cyclesWithinTheWindowDoNotStopOtherRepairs() {
     try (TestCluster context = new TestCluster(1)) {
       List<String> keys = commitQuotes(context, 10);
-      for (int index = 0; index < MAX_TASK_COUNT / 3; index++) {
+      for (int index = 0; index < WINDOW_SIZE / 3; index++) {
         context.defineFact("loop/" + index, Key.ofFact("loop/" + index));
       }
       context.runFor(3_000);
@@ -445,7 +443,7 @@ class TaskEvictionTest {
   }
 
   @Test
-  void batchReaderOfADeletedFactIsWithdrawnWhileCyclesFillTheLimit() {
+  void batchReaderOfADeletedFactIsWithdrawnWhileCyclesFillTheWindow() {
     try (TestCluster context = new TestCluster(1)) {
       context.functionVersions.put(COST_FUNCTION, 1);
       context.functionVersions.put("loop", 1);
@@ -458,11 +456,11 @@ class TaskEvictionTest {
       context.runFor(1_000);
       new ManualWorker(context, TestCluster.SHARD_LEADER).readAllFactsAtOnce();
       context.functionVersions.put(FUNCTION, 2);
-      for (int index = 0; index < MAX_TASK_COUNT / 5; index++) {
+      for (int index = 0; index < WINDOW_SIZE / 5; index++) {
         defineLoop(context, "loop/" + index);
       }
       context.runFor(3_000);
-      limitTasks(context);
+      shrinkWindow(context);
       context.putEvidence("rate", 2);
       context.runFor(3_000);
 
@@ -475,7 +473,7 @@ class TaskEvictionTest {
 
   /** The total's node has no replica of the inputs, which exceed its cache of copies. */
   @Test
-  void totalWithMoreRemoteInputsThanItsCacheRunsWhileCyclesFillTheLimit() {
+  void totalWithMoreRemoteInputsThanItsCacheRunsWhileCyclesFillTheWindow() {
     try (TestCluster context = TestCluster.startWithShardOnEachNode(1, 2)) {
       context.functionVersions.put(COST_FUNCTION, 1);
       context.functionVersions.put("loop", 1);
@@ -489,11 +487,11 @@ class TaskEvictionTest {
       context.defineFact(total, keys.stream().map(Key::ofFact).toArray(Key[]::new));
       context.startWorker();
       context.waitUntilValid(total);
-      for (int index = 0; index < MAX_TASK_COUNT / 5; index++) {
+      for (int index = 0; index < WINDOW_SIZE / 5; index++) {
         defineLoop(context, context.findKey("loop/" + index + "/", 0));
       }
       context.runFor(3_000);
-      limitTasks(context);
+      shrinkWindow(context);
       long version = getLastNotice(context, total).getVersion();
 
       context.putEvidence("rate", 2);
@@ -503,9 +501,9 @@ class TaskEvictionTest {
     }
   }
 
-  /** The fees keep exceeding their reserve, so no pass pauses at a quote that lacks room. */
+  /** The fees keep exceeding their reserve, while the quotes fail. */
   @Test
-  void factsAmongFailingOnesAreRepairedWhileAnotherFunctionKeepsStartingPasses() {
+  void factsAmongFailingOnesAreRepairedWhileAnotherFunctionKeepsGoingStale() {
     try (TestCluster context = new TestCluster(1)) {
       context.putEvidence("rate", INVALID_VALUE);
       List<String> healthyKeys = IntStream.range(0, 60).mapToObj(index -> "flat/" + index).toList();
@@ -516,7 +514,7 @@ class TaskEvictionTest {
       context.functionVersions.put("fee", 1);
       Program fee = new Program("fee", List.of(new Program.Read(Key.ofEvidence("vat"))), 1_000, 0);
       IntStream.range(0, 16).forEach(index -> context.defineFact("fee/" + index, fee));
-      limitTasks(context);
+      shrinkWindow(context);
       context.electLeader(SHARD_GROUP, 0);
       context.startWorker();
 
@@ -531,7 +529,7 @@ class TaskEvictionTest {
   }
 
   @Test
-  void failedInputKeepsItsBackoffWhileItsReadersExceedTheLimit() {
+  void failedInputKeepsItsBackoffWhileItsReadersExceedTheWindow() {
     try (TestCluster context = new TestCluster(1)) {
       for (int index = 0; index < 600; index++) {
         context.defineFact("total/" + index, Key.ofFact("quote/" + index % 30));
@@ -558,10 +556,9 @@ class TaskEvictionTest {
 
   private static List<String> defineReadersOfCost(TestCluster context) {
     List<String> keys =
-        defineFacts(
-            context, 2 * MAX_TASK_COUNT, TestCluster.createProgram(10, 1, Key.ofFact("cost")));
+        defineFacts(context, 2 * WINDOW_SIZE, TestCluster.createProgram(10, 1, Key.ofFact("cost")));
     context.runFor(2_000);
-    limitTasks(context);
+    shrinkWindow(context);
     return keys;
   }
 
@@ -572,11 +569,10 @@ class TaskEvictionTest {
     steps.addAll(QUOTE.steps());
     context.defineFact("cost", new Program(FUNCTION, steps, 1_000, 0));
     List<String> keys =
-        defineFacts(
-            context, 4 * MAX_TASK_COUNT, TestCluster.createProgram(10, 1, Key.ofFact("cost")));
+        defineFacts(context, 4 * WINDOW_SIZE, TestCluster.createProgram(10, 1, Key.ofFact("cost")));
     context.startWorker();
     keys.forEach(context::waitUntilValid);
-    limitTasks(context);
+    shrinkWindow(context);
     return keys;
   }
 
@@ -584,7 +580,7 @@ class TaskEvictionTest {
     List<String> keys = defineFacts(context, count, QUOTE);
     context.startWorker();
     keys.forEach(context::waitUntilValid);
-    limitTasks(context);
+    shrinkWindow(context);
     return keys;
   }
 
@@ -594,8 +590,8 @@ class TaskEvictionTest {
     return keys;
   }
 
-  private static void limitTasks(TestCluster context) {
-    setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+  private static void shrinkWindow(TestCluster context) {
+    setHeapBytes(context, WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK);
   }
 
   private static RepairProgress waitForPut(TestCluster context, String key, long value) {

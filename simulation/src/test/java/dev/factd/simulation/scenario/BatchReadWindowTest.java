@@ -20,9 +20,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A total reads its inputs at once and is blocked by the first, on a node with a small heap. */
-class BatchReadLimitTest {
-  private static final int MAX_TASK_COUNT = 64;
-  private static final long SMALL_HEAP_BYTES = MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK;
+class BatchReadWindowTest {
+  private static final int WINDOW_SIZE = 64;
+  private static final long SMALL_HEAP_BYTES = WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK;
   private static final long LARGE_HEAP_BYTES = 1L << 30;
   private static final long INVALID_VALUE = 13;
   private static final String TOTAL_FUNCTION = "total";
@@ -35,7 +35,7 @@ class BatchReadLimitTest {
   void totalIsListedForANewKeyOfAnInputThatItCannotRequest(long seed) {
     try (TestCluster context = startCluster(seed)) {
       failTotal(context, READ_FEE_OR_VAT);
-      fillTaskLimit(context, "total");
+      fillWindow(context, "total");
 
       context.putEvidence("mode", 1);
       context.runFor(1_000);
@@ -47,10 +47,10 @@ class BatchReadLimitTest {
   }
 
   @SeededTest
-  void totalThatHasRequestedAllInputsFollowsThemWhenTheLimitIsReachedAgain(long seed) {
+  void totalThatHasRequestedAllInputsFollowsThemWhenTheWindowIsReachedAgain(long seed) {
     try (TestCluster context = startCluster(seed)) {
       failTotal(context, READ_FEE_OR_VAT, new Program.FailIf(Key.ofEvidence("tax"), INVALID_VALUE));
-      fillTaskLimit(context, "total");
+      fillWindow(context, "total");
       context.putEvidence("tax", INVALID_VALUE);
       context.runFor(1_000);
       setHeapBytes(context, LARGE_HEAP_BYTES);
@@ -86,7 +86,7 @@ class BatchReadLimitTest {
   void laterRevisionsDoNotAddADeletedInputToTheWaitAgain() {
     try (TestCluster context = startCluster(1)) {
       context.defineFact("cost");
-      fillTaskLimit(context, "cost");
+      fillWindow(context, "cost");
       context.deleteFact("cost");
 
       for (int value = 0; value < 5; value++) {
@@ -114,13 +114,13 @@ class BatchReadLimitTest {
         steps.add(new Program.Read(Key.ofFact("quote/" + index)));
       }
       steps.add(new Program.Read(Key.ofFact("fee")));
-      fillTaskLimit(context, "fee");
+      fillWindow(context, "fee");
       Program program = new Program(TOTAL_FUNCTION, steps, 10, 0);
       context.writeChange(
           Change.newBuilder()
               .setRedefineFact(context.catalog.createDefinition("total", program, List.of()))
               .build());
-      // A waiting lookup keeps the task from being evicted.
+      // A waiting lookup keeps the task from being released.
       var _ = context.startLookup(0, "total", 3_000);
       assertThat(context.collectNotices("total")).noneMatch(Notice::getIsWithdrawn);
 
@@ -144,7 +144,7 @@ class BatchReadLimitTest {
       context.functionVersions.remove("quote");
       context.runFor(1_000);
       context.putEvidence("rate", 2);
-      fillTaskLimit(context, "total");
+      fillWindow(context, "total");
 
       context.deleteFact("part");
       context.runFor(35_000);
@@ -190,11 +190,11 @@ class BatchReadLimitTest {
   }
 
   /**
-   * No task of a cycle is evicted, and neither is that of {@code inputKey}, for which the cycles
+   * No task of a cycle is released, and neither is that of {@code inputKey}, for which the cycles
    * wait.
    */
-  private static void fillTaskLimit(TestCluster context, String inputKey) {
-    for (int index = 0; index < MAX_TASK_COUNT / 5; index++) {
+  private static void fillWindow(TestCluster context, String inputKey) {
+    for (int index = 0; index < WINDOW_SIZE / 5; index++) {
       String key = "loop/" + index;
       defineBatchReader(context, key, List.of(Key.ofFact(key), Key.ofFact(inputKey)));
     }

@@ -28,15 +28,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A wait judges an evicted fact by the status that the eviction has logged. */
-class EvictedFactWaitTest {
-  private static final int MAX_TASK_COUNT = 64;
-  private static final long HEAP_BYTES = MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK;
+/** A wait judges a fact whose task was released by its status row and its logged outcome. */
+class StatusRowWaitTest {
+  private static final int WINDOW_SIZE = 64;
+  private static final long HEAP_BYTES = WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK;
   private static final long INVALID_VALUE = 13;
   private static final String COST_FUNCTION = "cost";
 
   @SeededTest
-  void sweepOfAnUnrelatedTombstoneLeavesEvictedFactsFailed(long seed) {
+  void sweepOfAnUnrelatedTombstoneLeavesReleasedFactsFailed(long seed) {
     try (TestCluster context = startWithFrequentSweeps(seed)) {
       List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), INVALID_VALUE));
       List<String> keys = defineQuotes(context, new Program(FUNCTION, steps, 10, 0));
@@ -55,7 +55,7 @@ class EvictedFactWaitTest {
   }
 
   @SeededTest
-  void sweepOfADeletedInputDoesNotMakeEvictedFactsFailedAgain(long seed) {
+  void sweepOfADeletedInputDoesNotMakeReleasedFactsFailedAgain(long seed) {
     try (TestCluster context = startWithFrequentSweeps(seed)) {
       long revision = failQuotes(context);
       context.functionVersions.put(FUNCTION, 2);
@@ -63,8 +63,7 @@ class EvictedFactWaitTest {
 
       context.writeChange(Change.newBuilder().setDeleteEvidence("rate").build());
 
-      assertThat(waitForRepairs(context, revision, 3_000).getStaleCount())
-          .isEqualTo(MAX_TASK_COUNT);
+      assertThat(waitForRepairs(context, revision, 3_000).getStaleCount()).isEqualTo(WINDOW_SIZE);
       assertThat(context.getStatus(TestCluster.SHARD_LEADER).getTombstoneCount()).isZero();
     }
   }
@@ -94,12 +93,12 @@ class EvictedFactWaitTest {
     context.startWorker();
     setHeapBytes(context, HEAP_BYTES);
     long revision = context.putEvidence("rate", INVALID_VALUE).getRevision();
-    assertThat(waitForRepairs(context, revision, 3_000).getFailedCount()).isEqualTo(MAX_TASK_COUNT);
+    assertThat(waitForRepairs(context, revision, 3_000).getFailedCount()).isEqualTo(WINDOW_SIZE);
     return revision;
   }
 
   @SeededTest
-  void waitCoversEvictedReadersOfAnInputWhoseLocalReplicaLags(long seed) {
+  void waitCoversReleasedReadersOfAnInputWhoseLocalReplicaLags(long seed) {
     try (TestCluster context = new TestCluster(seed, 2)) {
       context.electLeader(TestCluster.SHARD_GROUP + 1, 0);
 
@@ -113,11 +112,11 @@ class EvictedFactWaitTest {
   }
 
   @SeededTest
-  void waitCoversReadersBelowTheLimitWhileTheUpdatesOfTheirInputAreDelayed(long seed) {
+  void waitCoversReadersWithinTheWindowWhileTheUpdatesOfTheirInputAreDelayed(long seed) {
     try (TestCluster context = new TestCluster(seed, 2)) {
       context.electLeader(TestCluster.SHARD_GROUP + 1, 0);
       List<String> keys = defineReadersOfBlockedCost(context);
-      // The cost passes on the keys with the lowest hashes.
+      // Earlier releases passed on only the keys with the lowest hashes.
       String omittedKey =
           IntStream.range(0, 300)
               .mapToObj(index -> "fee" + index)
@@ -155,7 +154,7 @@ class EvictedFactWaitTest {
   }
 
   @Test
-  void redefinedFactsDoNotKeepTheFailuresOfTheirEvictedTasks() {
+  void redefinedFactsDoNotKeepTheFailuresOfTheirReleasedTasks() {
     try (TestCluster context = new TestCluster(1)) {
       List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), INVALID_VALUE));
       List<String> keys = defineQuotes(context, new Program(FUNCTION, steps, 10, 0));
@@ -173,7 +172,7 @@ class EvictedFactWaitTest {
   }
 
   @Test
-  void failureSpreadsThroughChainsBeyondTheLimitWithinFiveSeconds() {
+  void failureSpreadsThroughChainsBeyondTheWindowWithinFiveSeconds() {
     try (TestCluster context = new TestCluster(1)) {
       List<Program.Step> steps = List.of(new Program.FailIf(Key.ofEvidence("rate"), INVALID_VALUE));
       for (String key : defineQuotes(context, new Program(FUNCTION, steps, 10, 0))) {
@@ -185,7 +184,7 @@ class EvictedFactWaitTest {
       }
       context.startWorker();
       context.runFor(2_000);
-      assertThat(failChains(context).getFailedCount()).isEqualTo(10 * MAX_TASK_COUNT);
+      assertThat(failChains(context).getFailedCount()).isEqualTo(10 * WINDOW_SIZE);
       context.putEvidence("rate", 1);
       context.runFor(2_000);
       setHeapBytes(context, 4 * HEAP_BYTES);
@@ -201,14 +200,14 @@ class EvictedFactWaitTest {
   }
 
   @SeededTest
-  void waitCoversEvictedReadersOnceTheirInputHasCommitted(long seed) {
+  void waitCoversReleasedReadersOnceTheirInputHasCommitted(long seed) {
     try (TestCluster context = new TestCluster(seed, 2)) {
       assertThat(listUnrepairedReadersAfterAWait(context, Network.Filter.NONE)).isEmpty();
     }
   }
 
   @SeededTest
-  void waitCoversEvictedReadersOfAFailedInputWhoseRetrySucceeds(long seed) {
+  void waitCoversReleasedReadersOfAFailedInputWhoseRetrySucceeds(long seed) {
     try (TestCluster context = new TestCluster(seed, 2)) {
       List<String> keys = defineReadersOfBlockedCost(context);
       context.electLeader(TestCluster.SHARD_GROUP + 1, 0);
@@ -218,7 +217,7 @@ class EvictedFactWaitTest {
           worker.sendResult(worker.takeJob().createResultRequest(ResultKind.RESULT_KIND_FAIL)));
       context.runFor(500);
       setHeapBytes(context, HEAP_BYTES);
-      fillTaskLimit(context);
+      fillWindow(context);
 
       assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
 
@@ -235,10 +234,10 @@ class EvictedFactWaitTest {
     assertThat(progress.getIsDone()).isTrue();
   }
 
-  /** Polls until the wait ends, or for two retries of the evicted facts. */
+  /** Polls until the wait ends, or for two retries of the released facts. */
   private static RepairProgress pollUnrelatedWait(int pollIntervalMillis) {
     try (TestCluster context = new TestCluster(1, 2)) {
-      evictReadersOfBlockedCost(context);
+      releaseReadersOfBlockedCost(context);
       long revision = context.putEvidence("other", 1).getRevision();
       RepairProgress progress = waitForRepairs(context, revision, 20);
       for (int index = 0; index < 70_000 / pollIntervalMillis && !progress.getIsDone(); index++) {
@@ -251,7 +250,7 @@ class EvictedFactWaitTest {
   }
 
   @SeededTest
-  void waitCoversEvictedReadersOfAnInputThatNeededAnUndefinedFact(long seed) {
+  void waitCoversReleasedReadersOfAnInputThatNeededAnUndefinedFact(long seed) {
     try (TestCluster context = new TestCluster(seed, 2)) {
       assertWaitCoversReadersAfterADefinition(context);
     }
@@ -273,7 +272,7 @@ class EvictedFactWaitTest {
     setHeapBytes(context, HEAP_BYTES);
     long revision = context.putEvidence("rate0", 2).getRevision();
     assertThat(waitForRepairs(context, revision, 35_000).getIsDone()).isFalse();
-    fillTaskLimit(context);
+    fillWindow(context);
 
     context.defineFact(fee);
 
@@ -281,7 +280,7 @@ class EvictedFactWaitTest {
   }
 
   @Test
-  void waitCoversEvictedReadersOfANewlyDefinedInputWithoutALocalReplica() {
+  void waitCoversReleasedReadersOfANewlyDefinedInputWithoutALocalReplica() {
     try (TestCluster context = new TestCluster(1, 2)) {
       assertThat(listUnrepairedReadersOfANewInput(context)).isEmpty();
     }
@@ -326,23 +325,23 @@ class EvictedFactWaitTest {
     setHeapBytes(context, HEAP_BYTES);
     long revision = context.putEvidence("rate", 2).getRevision();
     context.runFor(35_000);
-    fillTaskLimit(context);
+    fillWindow(context);
     context.defineFact(cost, Key.ofEvidence("rate"));
     context.waitUntilValid(cost);
     return finishWaitAndListUnrepairedKeys(context, revision, keys);
   }
 
   @Test
-  void waitCoversEvictedReadersOfAnInputWithoutALocalReplica() {
+  void waitCoversReleasedReadersOfAnInputWithoutALocalReplica() {
     try (TestCluster context = TestCluster.startWithShardOnEachNode(1, 2)) {
       assertThat(listUnrepairedReadersAfterAWait(context, Network.Filter.NONE)).isEmpty();
     }
   }
 
   @Test
-  void evictedReadersOfAnInputWithoutALocalReplicaLetAnUnrelatedWaitEnd() {
+  void releasedReadersOfAnInputWithoutALocalReplicaLetAnUnrelatedWaitEnd() {
     try (TestCluster context = TestCluster.startWithShardOnEachNode(1, 2)) {
-      evictReadersOfBlockedCost(context);
+      releaseReadersOfBlockedCost(context);
 
       RepairProgress progress =
           waitForRepairs(context, context.putEvidence("other", 1).getRevision(), 35_000);
@@ -352,9 +351,9 @@ class EvictedFactWaitTest {
   }
 
   @Test
-  void evictedReadersOfABlockedInputDoNotDelayAnUnrelatedWait() {
+  void releasedReadersOfABlockedInputDoNotDelayAnUnrelatedWait() {
     try (TestCluster context = new TestCluster(1, 2)) {
-      evictReadersOfBlockedCost(context);
+      releaseReadersOfBlockedCost(context);
 
       RepairProgress progress =
           waitForRepairs(context, context.putEvidence("other", 1).getRevision(), 5_000);
@@ -366,11 +365,11 @@ class EvictedFactWaitTest {
   /** The cost's worker returns during the wait, after the readers' first retry. */
   private static List<String> listUnrepairedReadersAfterAWait(
       TestCluster context, Network.Filter droppedMessages) {
-    List<String> keys = evictReadersOfBlockedCost(context);
+    List<String> keys = releaseReadersOfBlockedCost(context);
     long revision = context.putEvidence("fee0", 2).getRevision();
     assertThat(waitForRepairs(context, revision, 35_000).getIsDone()).isFalse();
     // Free room, or a new stream of the readers' worker, would start their retry at once.
-    fillTaskLimit(context);
+    fillWindow(context);
     context.network.dropMessages(droppedMessages);
     startCostWorker(context);
     return finishWaitAndListUnrepairedKeys(context, revision, keys);
@@ -391,8 +390,8 @@ class EvictedFactWaitTest {
             false));
   }
 
-  private static void fillTaskLimit(TestCluster context) {
-    for (int index = 0; index < MAX_TASK_COUNT; index++) {
+  private static void fillWindow(TestCluster context) {
+    for (int index = 0; index < WINDOW_SIZE; index++) {
       context.defineFact(
           context.findKey("score/" + index + "/", 0), new Program("missing", List.of(), 10, 0));
     }
@@ -407,13 +406,13 @@ class EvictedFactWaitTest {
         .toList();
   }
 
-  private static List<String> evictReadersOfBlockedCost(TestCluster context) {
+  private static List<String> releaseReadersOfBlockedCost(TestCluster context) {
     List<String> keys = defineReadersOfBlockedCost(context);
     setHeapBytes(context, HEAP_BYTES);
     return keys;
   }
 
-  /** The cost has too many keys to pass on. */
+  /** The cost passes on its keys as a segment. */
   private static List<String> defineReadersOfBlockedCost(TestCluster context) {
     List<Program.Step> steps = new ArrayList<>();
     IntStream.range(0, 300)
@@ -437,7 +436,7 @@ class EvictedFactWaitTest {
 
   private static List<String> defineQuotes(TestCluster context, Program program) {
     List<String> keys =
-        IntStream.range(0, MAX_TASK_COUNT)
+        IntStream.range(0, WINDOW_SIZE)
             .mapToObj(index -> context.findKey("quote/" + index + "/", 0))
             .toList();
     keys.forEach(key -> context.defineFact(key, program));

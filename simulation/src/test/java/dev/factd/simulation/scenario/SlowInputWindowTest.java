@@ -22,15 +22,15 @@ import org.junit.jupiter.api.Test;
 /**
  * Many runs ask for an input whose repair is slow. Their tasks fit into the limit only until then.
  */
-class SlowInputLimitTest {
-  private static final int MAX_TASK_COUNT = 256;
+class SlowInputWindowTest {
+  private static final int WINDOW_SIZE = 256;
   private static final int READER_COUNT = 200;
   private static final Key MODE = Key.ofEvidence("mode");
   private static final List<Program.Step> READER_STEPS =
       List.of(new Program.Branch(MODE, MODE, Key.ofFact("model")));
 
   @SeededTest
-  void readersStayWithinTheLimitAndAreAllRepaired(long seed) {
+  void readersStayWithinTheWindowAndAreAllRepaired(long seed) {
     try (TestCluster context = startCluster(seed)) {
       ManualWorker modelWorker = startModelWorker(context);
       List<String> keys = defineReaders(context, FUNCTION);
@@ -38,7 +38,7 @@ class SlowInputLimitTest {
       long revision = context.putEvidence("mode", 1).getRevision();
 
       assertThat(waitForRepairs(context, revision, 2_000).getStaleCount()).isEqualTo(keys.size());
-      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(MAX_TASK_COUNT / 5);
+      assertThat(getLeaderStatus(context).getTaskCount()).isLessThan(WINDOW_SIZE / 5);
       modelWorker.commitJob(modelWorker.takeJob());
       context.runFor(2_000);
       assertThat(keys).allMatch(key -> context.cluster.getHistory().getNotices(key).size() == 2);
@@ -123,18 +123,18 @@ class SlowInputLimitTest {
   }
 
   @Test
-  void deepChainsBeyondTheLimitTakeAtMostTwiceAsLong() {
+  void deepChainsBeyondTheWindowTakeAtMostTwiceAsLong() {
     long unlimitedMillis = measureChainMillis(100_000);
 
-    long limitedMillis = measureChainMillis(MAX_TASK_COUNT);
+    long limitedMillis = measureChainMillis(WINDOW_SIZE);
 
     assertThat(limitedMillis).isLessThan(2 * unlimitedMillis);
   }
 
   /** Returns the time until the first commits of 16 chains of 100 facts. */
-  private static long measureChainMillis(long maxTaskCount) {
+  private static long measureChainMillis(long windowSize) {
     try (TestCluster context = new TestCluster(1)) {
-      setHeapBytes(context, maxTaskCount * HeapBudgets.HEAP_BYTES_PER_TASK);
+      setHeapBytes(context, windowSize * HeapBudgets.HEAP_BYTES_PER_TASK);
       List<String> keys = IntStream.range(0, 1_600).mapToObj(index -> "balance/" + index).toList();
       for (int index = 0; index < keys.size(); index++) {
         Key input = index % 100 == 0 ? MODE : Key.ofFact(keys.get(index - 1));
@@ -154,7 +154,7 @@ class SlowInputLimitTest {
     context.functionVersions.put("fee", 1);
     context.putEvidence("mode", 0);
     context.startWorker();
-    setHeapBytes(context, MAX_TASK_COUNT * HeapBudgets.HEAP_BYTES_PER_TASK);
+    setHeapBytes(context, WINDOW_SIZE * HeapBudgets.HEAP_BYTES_PER_TASK);
     return context;
   }
 
