@@ -60,5 +60,5 @@ def test_closed_consumer_keeps_no_queued_batch(node: FakeNode) -> None:
         consumer = client.consume("name", close_consumer)
         wait_until(lambda: consumer._receiver.batches.qsize() >= 9)
         may_return.set()
-        wait_until(lambda: not consumer._thread.is_alive())
+        wait_until(lambda: consumer._thread is not None and not consumer._thread.is_alive())
         assert consumer._receiver.batches.empty()
