@@ -267,6 +267,8 @@ public final class NoticeDelivery {
       }
       if (feed.needsRoom()) {
         pausedFeeds.add(feed);
+      } else if (feed.canSend(lastVersion, windowBytes)) {
+        readyFeeds.add(feed);
       }
     }
   }

@@ -218,6 +218,24 @@ class NoticeDeliveryTest {
   }
 
   @Test
+  void backlogFillsTheWindowWithoutWaitingForAcknowledgements() {
+    try (TestCluster context = new TestCluster(1)) {
+      subscribe(context, "cache", false);
+      context.startWorker();
+      for (int index = 0; index < 500; index++) {
+        context.defineFact("k".repeat(1000) + index);
+      }
+      context.catalog.getFactKeys().forEach(context::waitUntilValid);
+      context.runFor(1_000);
+
+      ManualConsumer consumer = new ManualConsumer(context, "cache", 1);
+      context.runFor(100);
+
+      assertThat(consumer.notices.size()).isEqualTo(500);
+    }
+  }
+
+  @Test
   void subscriptionsOfDisjointPrefixesGetTheirNoticesAndAdvanceOverTheOthers() {
     try (TestCluster context = new TestCluster(1)) {
       List<ManualConsumer> consumers = new ArrayList<>();
