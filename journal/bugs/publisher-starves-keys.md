@@ -10,6 +10,7 @@
 Counting unknown outcomes as well did not help: on such a link nearly every write times out in a socket buffer, and still applies.
 That priority [stopped healthy keys without an error](publisher-priority-blocks-keys.md), which is worse than this bug, whose values fail visibly.
 
-**Still open.** The next value must take over the position of the one that timed out, which the send queue does not support.
+**Fix.** The send queue is ordered by each write's offset in the backlog, and a key's next value takes over the offset of one that has failed without being sent. A refused value
+was sent, so its key gets no priority, and no key waits for more than one value of each other key.
 
-**Test.** `WriteBacklogTest.keyKeepsItsQueuePositionWhenItsValueTimesOutUnsent` is expected to fail.
+**Test.** `WriteBacklogTest.keyKeepsItsQueuePositionWhenItsValueTimesOutUnsent`. The run on a real slow link was not repeated.

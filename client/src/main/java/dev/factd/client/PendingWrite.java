@@ -38,8 +38,14 @@ final class PendingWrite extends Call<WriteResponse> {
   final ImmutableSet<String> conditionKeys;
   final int byteCount;
 
-  /** Its end in the {@link WriteBacklog}. Set before submission. */
+  /**
+   * Its end in the {@link WriteBacklog}, and so its position in the send queue. The submission sets
+   * it, unless the write takes over that of an unsent one.
+   */
   long endOffset;
+
+  /** It has left the send queue at least once. Any thread may read it. */
+  volatile boolean wasSent;
 
   /** Has its WriteId once it is registered. */
   WriteRequest request;
@@ -71,6 +77,10 @@ final class PendingWrite extends Call<WriteResponse> {
     this.conditionKeys =
         ImmutableSet.copyOf(Lists.transform(request.getConditionsList(), Condition::getKey));
     this.modesByKey = computeModes(isBlocking);
+  }
+
+  boolean hasFailedUnsent() {
+    return isCompletedExceptionally() && !wasSent;
   }
 
   private Map<KeyLocks.Key, Mode> computeModes(boolean isBlocking) {

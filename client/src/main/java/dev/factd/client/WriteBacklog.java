@@ -27,9 +27,14 @@ final class WriteBacklog {
     maxUnfinishedCount = Math.min(MAX_UNFINISHED_COUNT, maxPendingCount / 2);
   }
 
-  /** Sets the {@code endOffset} of {@code write}, and returns the size of all unfinished writes. */
+  /**
+   * Sets a missing {@code endOffset} of {@code write}, and returns the size of all unfinished
+   * writes.
+   */
   long addWrite(PendingWrite write) {
-    write.endOffset = submittedOffset.addAndGet(write.byteCount + WritePipeline.ID_BYTES);
+    if (write.endOffset == 0) {
+      write.endOffset = submittedOffset.addAndGet(write.byteCount + WritePipeline.ID_BYTES);
+    }
     unfinishedCount.incrementAndGet();
     return unfinishedBytes.addAndGet(write.byteCount);
   }

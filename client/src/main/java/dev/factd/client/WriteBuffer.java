@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,8 +50,13 @@ final class WriteBuffer {
   private final Map<String, UnsentValue> unsentValues = new LinkedHashMap<>();
 
   /** The last published write of each key, until it has finished. Removals need no lock. */
-  private final Map<String, CompletableFuture<WriteResponse>> lastWrites =
-      new ConcurrentHashMap<>();
+  private final Map<String, PendingWrite> lastWrites = new ConcurrentHashMap<>();
+
+  /**
+   * The queue positions of values that have failed unsent. The key's next value takes it over, so
+   * every key has its turn even if the queue is longer than the timeout.
+   */
+  private final Map<String, Long> vacantOffsets = new ConcurrentHashMap<>();
 
   WriteBuffer(WritePipeline pipeline, int maxPendingCount) {
     this.pipeline = pipeline;
@@ -91,17 +97,34 @@ final class WriteBuffer {
   }
 
   private boolean mustWait(String key) {
-    CompletableFuture<WriteResponse> lastWrite = lastWrites.get(key);
+    PendingWrite lastWrite = lastWrites.get(key);
     return lastWrite != null && !lastWrite.isDone() && pipeline.backlog.isFull();
   }
 
   private CompletableFuture<WriteResponse> submitValue(
       String key, WriteRequest request, long timeoutNanos) {
-    CompletableFuture<WriteResponse> write =
-        pipeline.submitWrite(new PendingWrite(request, false, false), timeoutNanos);
-    lastWrites.put(key, write);
-    var unused = write.whenComplete((response, error) -> lastWrites.remove(key, write));
-    return write;
+    PendingWrite lastWrite = lastWrites.get(key);
+    if (lastWrite != null && lastWrite.isDone()) {
+      removeLastWrite(key, lastWrite); // Its callback may not have run yet.
+    }
+    if (!vacantOffsets.isEmpty() && !pipeline.backlog.isFull()) {
+      vacantOffsets.clear();
+    }
+    PendingWrite write = new PendingWrite(request, false, false);
+    write.endOffset = Objects.requireNonNullElse(vacantOffsets.remove(key), 0L);
+    CompletableFuture<WriteResponse> response = pipeline.submitWrite(write, timeoutNanos);
+    if (!response.isDone()) {
+      lastWrites.put(key, write);
+      var unused = write.whenComplete((result, error) -> removeLastWrite(key, write));
+    }
+    return response;
+  }
+
+  private void removeLastWrite(String key, PendingWrite write) {
+    if (write.hasFailedUnsent() && vacantOffsets.size() < maxPendingCount) {
+      vacantOffsets.put(key, write.endOffset);
+    }
+    lastWrites.remove(key, write);
   }
 
   private void addActiveKey(String key) {

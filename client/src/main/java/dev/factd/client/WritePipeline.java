@@ -65,13 +65,16 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
       return CompletableFuture.failedFuture(error);
     }
     write.locks = locks.requestSharedLocks(write.changedKeys);
+    // A write that is ahead of the queue's end shares its batch with none that would advance with
+    // it.
+    Object batchKey = write.endOffset == 0 ? WriteRequest.class : write;
     if (backlog.addWrite(write) > MAX_PENDING_BYTES) {
       write.releaseLocks();
       write.completeExceptionally(
           new RetryableException(
               ErrorCode.ERROR_CODE_OVERLOADED,
               "unfinished writes exceed " + MAX_PENDING_BYTES + " bytes"));
-    } else if (pendingCalls.addCall(write, WriteRequest.class, timeoutNanos)) {
+    } else if (pendingCalls.addCall(write, batchKey, timeoutNanos)) {
       return write;
     }
     backlog.removeWrite(write);

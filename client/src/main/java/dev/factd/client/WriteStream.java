@@ -17,10 +17,10 @@ import dev.factd.protocol.WriteResponses;
 import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
+import java.util.TreeSet;
 
 /** Encodes the writes for one node, and matches responses to them. I/O thread only. */
 final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
@@ -31,6 +31,9 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
 
   private record SentWrite(Attempt<PendingWrite> attempt, int index, PendingWrite write) {}
 
+  private record UnsentAttempt(
+      long offset, long number, Attempt<PendingWrite> attempt, List<PendingWrite> writes) {}
+
   private final WritePipeline pipeline;
 
   /** After a change of the leader, a write can have several attempts here. */
@@ -39,9 +42,11 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
   private final RefusalCache refusals = new RefusalCache(getAddress());
   private boolean hasResponded;
 
-  /** Oldest first. */
-  private final Map<Attempt<PendingWrite>, List<PendingWrite>> unsentAttempts =
-      new LinkedHashMap<>();
+  private final TreeSet<UnsentAttempt> unsentAttempts =
+      new TreeSet<>(
+          Comparator.comparingLong(UnsentAttempt::offset).thenComparingLong(UnsentAttempt::number));
+
+  private long attemptCount;
 
   /** The size of the writes since gRPC's buffer was last empty. */
   private long bufferedBytes;
@@ -62,8 +67,10 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
   }
 
   void sendAttempt(Attempt<PendingWrite> attempt, List<PendingWrite> writes) {
-    unsentAttempts.put(attempt, writes);
-    attempt.closeListener = () -> unsentAttempts.remove(attempt);
+    UnsentAttempt unsent =
+        new UnsentAttempt(writes.get(0).endOffset, attemptCount++, attempt, writes);
+    unsentAttempts.add(unsent);
+    attempt.closeListener = () -> unsentAttempts.remove(unsent);
     sendQueuedAttempts();
   }
 
@@ -79,8 +86,8 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       } else if (bufferedBytes >= MAX_BUFFERED_BYTES) {
         return;
       }
-      Attempt<PendingWrite> attempt = unsentAttempts.keySet().iterator().next();
-      sendWrites(attempt, requireNonNull(unsentAttempts.remove(attempt)));
+      UnsentAttempt unsent = requireNonNull(unsentAttempts.pollFirst());
+      sendWrites(unsent.attempt(), unsent.writes());
       if (sentOffset - probedOffset >= PROBE_INTERVAL_BYTES) {
         sendProbe();
       }
@@ -94,6 +101,7 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
     for (int index = 0; index < writes.size(); index++) {
       PendingWrite write = writes.get(index);
       if (write.recordChangeSent()) {
+        write.wasSent = true;
         sequences.add(write.sequence);
         writesBySequence.put(write.sequence, new SentWrite(attempt, index, write));
         message.addRequests(pipeline.predecessors.createRequest(write));
@@ -179,9 +187,9 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       }
       pipeline.handleFailure(sent.attempt(), sent.index(), error, nowNanos);
     }
-    for (Attempt<PendingWrite> attempt : List.copyOf(unsentAttempts.keySet())) {
-      for (int index = 0; index < attempt.getCallCount(); index++) {
-        pipeline.handleFailure(attempt, index, error, nowNanos);
+    for (UnsentAttempt unsent : List.copyOf(unsentAttempts)) {
+      for (int index = 0; index < unsent.attempt().getCallCount(); index++) {
+        pipeline.handleFailure(unsent.attempt(), index, error, nowNanos);
       }
     }
   }
