@@ -68,9 +68,19 @@ Both were timed together, on the quiet machine and the Raft core, with `--durati
 
 Not built: writing from the caller's thread. It would save one of a lookup's two switches, but gRPC and the SDK's state belong to the I/O thread, and callbacks would run under the caller's locks.
 
+## One hot tag
+
+`experiments/fleet/hot-tag.json` has 100,000 facts in one shard, 400 slots and ten subscribers. The target is 1.3 times the floor of 0.95 s plus 100 ms, or 1.40 times. Three alternating runs on 26 cores, with the same clients:
+
+| Storm over its floor | 0.5.0 | Now |
+| --- | --- | --- |
+| First, cold | 2.92, 2.46, 2.08 | 2.67, 2.42, 2.41 |
+| Second | 3.89, 2.17, 2.12 | 1.84, 1.42, 1.46 |
+| Third | 4.19, 1.83, 1.84 | 1.43, 1.29, 1.34 |
+
 ## Remaining
 
 1. The targets are missed by far on one machine, where the fleet takes two thirds of the CPU time. Only separate machines can show what the servers alone do.
 2. Give homes to loops instead of shards, once shards are small.
 3. A client still connects to every node, and ignores zones.
-4. One hot tag with ten subscribers, and the Python worker.
+4. The first storm of a hot tag, and a run with 1,000 workers and 2,000 clients.

@@ -56,6 +56,8 @@ partition could be consumed after the new value. The sink therefore keeps the pa
 The target is 300,000 notices a second. With one thread, the sink published 237,000, and copied the current state at 77,000 records a second (one run, 32 vCPUs). That thread built the records,
 compressed them inside `send`, and then waited for the commit. The scan had one page in flight.
 
-Now a transaction collects its notices first, and encodes the partitions in parallel; the order within a partition stays. Eight pages are in flight. The scan reached 113,000 on a host
-that withheld a tenth of the CPU time. Both such runs timed out before the notices, so **the gain for notices is not measured, and the target is not shown to be met.** Run
-`connector-tests/benchmark` on a quiet machine; it needs about three minutes. If it is still short, the next steps are to build the next transaction during the commit, and to take the SDK's parsing off its one I/O thread.
+Now a transaction collects its notices first, and encodes the partitions in parallel; the order within a partition stays. Eight pages are in flight. In three runs the scan reached 208,000 to 294,000, but the
+notices only 249,000 to 264,000.
+
+The next guesses were all wrong. Another collector, a bounded queue, smaller transactions, larger batches and socket buffers, and no compression each gave 256,000 to 273,000. A count of the
+transactions showed why: each had 3,000 notices instead of 80,000, so the sink was waiting. The nodes sent [one batch for each acknowledgement](notice-delivery.md#a-backlog-was-sent-at-the-rate-of-acknowledgements).
