@@ -25,6 +25,7 @@ final class PendingWrites {
   private static final long FIRST_RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long UNSENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long TIMEOUT_NANOS = 2 * ClosureHolds.MAX_HOLD_NANOS;
+  private static final int MIN_SCAN_COUNT = 256;
   private static final long MAX_MESSAGE_BYTES = 1 << 20;
 
   private static final class Write {
@@ -113,7 +114,7 @@ final class PendingWrites {
     if (!scanPacer.tryStartScan(writes.size(), now)) {
       return;
     }
-    for (Write write : List.copyOf(writes.values())) {
+    for (Write write : listWritesToScan(now)) {
       long timeout = write.wasSent && isHealthy ? TIMEOUT_NANOS : UNSENT_TIMEOUT_NANOS;
       if (now - write.arrivalNanos > timeout || write.isCancelled()) {
         writes.remove(WriteHistory.identify(write.getRequest().getId()));
@@ -131,6 +132,18 @@ final class PendingWrites {
         }
       }
     }
+  }
+
+  /** The writes are in arrival order. At a high rate, nearly all end before a resend is due. */
+  private List<Write> listWritesToScan(long now) {
+    List<Write> scanned = new ArrayList<>();
+    for (Write write : writes.values()) {
+      if (scanned.size() >= MIN_SCAN_COUNT && now - write.arrivalNanos < FIRST_RESEND_NANOS) {
+        break;
+      }
+      scanned.add(write);
+    }
+    return scanned;
   }
 
   /** Only the client knows whether such a write has failed, and its retry then omits it. */
