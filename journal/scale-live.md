@@ -7,7 +7,7 @@
 2. **Does a server of 8 cores, 32 GiB of memory and 32 GiB of disk carry its share of the target?** That is 51 million replicas, 40 million records and all
    102,000 writes a second. Six such servers need 192 GiB and 48 cores, which one machine does not have.
 3. **Can one root leader feed 24 servers with 100,000 writes a second, and survive a zone?** The limit is the machines' links and round trips, and 24 JVMs overload one machine.
-   A small graph on 24 servers of 4 cores shows it.
+   A small graph on 24 servers of 4 cores shows it. The leader then lacked CPU time, so a last run gives the five voters the 8 cores of the target.
 4. **What do the servers of `fulwood-fleet.json` achieve when its 600 clients do not share their cores?**
 
 ## Power loss
