@@ -103,7 +103,7 @@ final class BulkCalls {
       List<String> keys, LookupOptions options, boolean isSheddable, long timeoutNanos) {
     return collectResults(
         keys.stream()
-            .map(key -> lookups.submitLookup(key, options, isSheddable, timeoutNanos))
+            .map(key -> lookups.queueLookup(key, options, isSheddable, timeoutNanos))
             .toList());
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -34,6 +35,9 @@ final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
   /** On a congested node, the hold follows the queueing delay, so that messages become fewer. */
   private static final long MAX_CONGESTED_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
+  /** The detection of a silent node starts at most this late. */
+  private static final long MAX_IDLE_TICK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
   private final Map<NodeConnection, LookupStream> streams = new HashMap<>();
 
   /** The times of the last sends, as a ring whose oldest element is at {@code sendIndex}. */
@@ -53,17 +57,62 @@ final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
     Arrays.fill(sendNanos, answeredSendNanos);
   }
 
-  /** Any thread may call it. */
+  /** If no send is unanswered, the calling thread may send the lookup. Any thread may call it. */
   CompletableFuture<LookupResult> submitLookup(
       String key, LookupOptions options, boolean isSheddable, long timeoutNanos) {
+    return addLookup(
+        key, options, isSheddable, timeoutNanos, () -> cluster.executeOrRun(this::sendIfIdle));
+  }
+
+  /** For a key that others follow, which can share its message. Any thread may call it. */
+  CompletableFuture<LookupResult> queueLookup(
+      String key, LookupOptions options, boolean isSheddable, long timeoutNanos) {
+    return addLookup(
+        key, options, isSheddable, timeoutNanos, () -> cluster.execute(this::handleSubmissions));
+  }
+
+  private CompletableFuture<LookupResult> addLookup(
+      String key,
+      LookupOptions options,
+      boolean isSheddable,
+      long timeoutNanos,
+      BooleanSupplier sender) {
     PermanentException keyError = Failures.validateKey(key);
     if (keyError != null) {
       return CompletableFuture.failedFuture(keyError);
     }
     PendingLookup lookup = new PendingLookup(key, isSheddable);
     pendingCalls.addCall(
-        lookup, options, timeoutNanos + TimeUnit.MILLISECONDS.toNanos(options.waitMillis()));
+        lookup,
+        options,
+        timeoutNanos + TimeUnit.MILLISECONDS.toNanos(options.waitMillis()),
+        sender);
     return lookup;
+  }
+
+  /** The lookups of a burst form a batch while the I/O thread wakes up. */
+  private void sendIfIdle() {
+    if (answeredSendNanos - getSendNanos(1) >= 0 && !hasRetries()) {
+      handleSubmissions();
+    } else {
+      cluster.execute(this::handleSubmissions);
+    }
+  }
+
+  /** Returns the time of the last send for an {@code age} of 1, and of the one before for 2. */
+  private long getSendNanos(int age) {
+    return sendNanos[Math.floorMod(sendIndex - age, sendNanos.length)];
+  }
+
+  /** A caller that finds the tick scheduled sends its lookup without waking the I/O thread. */
+  @Override
+  long getIdleTickDelayNanos(NodeHealth health) {
+    long intervalNanos = getSendNanos(1) - getSendNanos(2);
+    return intervalNanos > MAX_IDLE_TICK_DELAY_NANOS
+        ? 0
+        : Math.max(
+            health.getAllowedSilenceNanos(),
+            Math.min(3 * intervalNanos, MAX_IDLE_TICK_DELAY_NANOS));
   }
 
   /** Records that the attempt sent at {@code sentNanos} has had a response. */
@@ -83,8 +132,7 @@ final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
   @Override
   void handleSubmissions() {
     long nowNanos = System.nanoTime();
-    long lastSendNanos = sendNanos[Math.floorMod(sendIndex - 1, sendNanos.length)];
-    long delayNanos = lastSendNanos + holdNanos - nowNanos;
+    long delayNanos = getSendNanos(1) + holdNanos - nowNanos;
     boolean isWindowFull = answeredSendNanos - sendNanos[sendIndex] < 0;
     isHolding =
         isWindowFull && delayNanos > 0 && !cluster.isClosed() && !pendingCalls.hasFullBatch();

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,7 @@ final class PendingCalls<R, C extends Call<R>> {
   private final Cluster cluster;
   private final int maxPendingCount;
   private final int maxBatchSize;
-  private final Runnable drainTask;
+  private final BooleanSupplier drainStarter;
   private final FinishListener<C> callListener;
   private final Consumer<Batch<C>> batchListener;
   private final AtomicLong finishedCount = new AtomicLong();
@@ -72,7 +73,7 @@ final class PendingCalls<R, C extends Call<R>> {
     this.cluster = cluster;
     this.maxPendingCount = maxPendingCount;
     this.maxBatchSize = maxBatchSize;
-    this.drainTask = drainTask;
+    drainStarter = () -> cluster.execute(drainTask);
     this.callListener = callListener;
     this.batchListener = batchListener;
   }
@@ -82,6 +83,11 @@ final class PendingCalls<R, C extends Call<R>> {
    * order.
    */
   boolean addCall(C call, Object options, long timeoutNanos) {
+    return addCall(call, options, timeoutNanos, drainStarter);
+  }
+
+  /** Calls {@code starter} in place of queuing the drain task. It returns false after a close. */
+  boolean addCall(C call, Object options, long timeoutNanos, BooleanSupplier starter) {
     long nowNanos = System.nanoTime();
     boolean needsDrain;
     synchronized (this) {
@@ -97,7 +103,7 @@ final class PendingCalls<R, C extends Call<R>> {
       isDrainQueued = true;
       hasFullBatch |= batch.isSealed;
     }
-    if (needsDrain && !cluster.execute(drainTask)) {
+    if (needsDrain && !starter.getAsBoolean()) {
       failAll(Failures.createClosed());
     }
     return true;

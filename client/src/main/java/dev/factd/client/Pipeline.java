@@ -108,6 +108,15 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     return false;
   }
 
+  /** Returns when a tick follows the answer of the last call, or 0 if none does. */
+  long getIdleTickDelayNanos(NodeHealth health) {
+    return 0;
+  }
+
+  final boolean hasRetries() {
+    return !retries.isEmpty();
+  }
+
   /** Runs when calls were submitted. An override may delay {@link #sendSubmissions}. */
   void handleSubmissions() {
     sendSubmissions();
@@ -257,6 +266,10 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     attemptsByNode.values().removeIf(Set::isEmpty);
     if (!needsTick()) {
       tickTask.stop();
+      long delayNanos = getIdleTickDelayNanos(node.getHealth());
+      if (delayNanos > 0) {
+        tickTask.startAfter(delayNanos);
+      }
     } else if (awaitsOnlyOneNode() && attemptsByNode.containsKey(node)) {
       tickTask.postpone(node.getHealth().getAllowedSilenceNanos());
     }

@@ -8,6 +8,7 @@ import dev.factd.client.internal.StreamSet;
 import dev.factd.protocol.Lease;
 import dev.factd.protocol.LeaseBatch;
 import dev.factd.protocol.Outcome;
+import dev.factd.protocol.Pacer;
 import dev.factd.protocol.Promotion;
 import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.ReadResponse;
@@ -42,8 +43,9 @@ final class Dispatcher {
 
   private static final int RELEASE_TIMEOUT_TICK_COUNT = 40;
 
-  // The least time between two flushes of results for which no lookup waits.
-  private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  // The pacing of the results for which no lookup waits.
+  private static final long FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long FLUSH_REFILL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** If no slot becomes free for this long, the queued leases are released to other workers. */
   private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -63,7 +65,7 @@ final class Dispatcher {
   private final HeldLeases leases;
 
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private long flushNanos = System.nanoTime();
+  private final Pacer pacer = new Pacer(FLUSH_REFILL_NANOS);
   private long tickNanos = System.nanoTime();
   private long slotFreedNanos = System.nanoTime();
   private int offeredSlotCount;
@@ -139,11 +141,11 @@ final class Dispatcher {
   private void queueResult(Task task) {
     computedTasks.add(task);
     if (task.isUrgent()) {
-      cluster.execute(() -> flushUrgentResult(task));
+      cluster.executeOrRun(() -> flushUrgentResult(task));
     } else if (unflushedCount.incrementAndGet() >= queue.estimateSize()
         && !isFlushQueued.get()
         && !isFlushQueued.getAndSet(true)) {
-      cluster.execute(this::flushResultsWhenDue);
+      cluster.executeOrRun(this::flushResultsWhenDue);
     }
   }
 
@@ -230,14 +232,19 @@ final class Dispatcher {
 
   private void flushResultsWhenDue() {
     long nowNanos = System.nanoTime();
-    long delayNanos = flushNanos + MIN_FLUSH_INTERVAL_NANOS - nowNanos;
+    long delayNanos = pacer.getDelayNanos(FLUSH_INTERVAL_NANOS, nowNanos);
     if (delayNanos > 0) {
       cluster.schedule(this::flushResults, delayNanos);
-    } else if (nowNanos - tickNanos >= TICK_INTERVAL.toNanos()) {
+    } else if (nowNanos - tickNanos >= TICK_INTERVAL.toNanos() && !isStopping()) {
       tick();
     } else {
       flushResults();
     }
+  }
+
+  /** Only the timer's tick may then stop the worker, because a slot thread may run a flush. */
+  private boolean isStopping() {
+    return isDraining || slots.getFailure() != null;
   }
 
   /** The results for other nodes wait for the flush that they have queued. */
@@ -249,7 +256,7 @@ final class Dispatcher {
   private void flushResults() {
     isFlushQueued.set(false);
     unflushedCount.set(0);
-    flushNanos = System.nanoTime();
+    pacer.recordFlush(System.nanoTime());
     collectResults();
     streams.getStreams().forEach(WorkStream::flush);
     scheduleTick();
@@ -257,7 +264,7 @@ final class Dispatcher {
 
   /** A worker that only waits for outcomes needs no tick before its next heartbeat. */
   private void scheduleTick() {
-    if (isDraining || isSaturated || leases.hasUnroutedResults() || slots.getFailure() != null) {
+    if (isStopping() || isSaturated || leases.hasUnroutedResults()) {
       tickTask.start();
     } else if (leases.isEmpty()) {
       tickTask.stop();

@@ -27,6 +27,7 @@ final class HeldLeases {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeldLeases.class);
   private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private final Cluster cluster;
   private final WorkerHello hello;
   private final TaskQueue queue;
   private final StreamSet<WorkStream> streams;
@@ -49,6 +50,7 @@ final class HeldLeases {
       StreamSet<WorkStream> streams,
       ResultBudget resultBudget,
       @Nullable Consumer<Attempt> listener) {
+    this.cluster = cluster;
     this.hello = hello;
     this.queue = queue;
     this.streams = streams;
@@ -229,11 +231,15 @@ final class HeldLeases {
     unfinishedCount -= task.sentNanos == 0 ? 1 : 0;
     if (listener != null) {
       String function = hello.getFunctions(task.lease.getFunctionIndex()).getFunction();
-      try {
-        listener.accept(task.createAttempt(function, outcome, version, outcomeNanos));
-      } catch (RuntimeException e) {
-        LOGGER.warn("The attempt listener threw for key '{}'", task.lease.getKey(), e);
-      }
+      Attempt attempt = task.createAttempt(function, outcome, version, outcomeNanos);
+      cluster.runCallback(
+          () -> {
+            try {
+              listener.accept(attempt);
+            } catch (RuntimeException e) {
+              LOGGER.warn("The attempt listener threw for key '{}'", task.lease.getKey(), e);
+            }
+          });
     }
   }
 }

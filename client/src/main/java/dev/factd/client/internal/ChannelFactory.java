@@ -24,6 +24,7 @@ import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Creates gRPC channels whose I/O and callbacks all run on one event loop. */
@@ -31,16 +32,23 @@ public final class ChannelFactory {
   public static final int DEFAULT_WINDOW_BYTES = 8 << 20;
 
   private final EventLoop loop;
+  private final Executor callbackExecutor;
   private final @Nullable Path caFile;
   private final int windowBytes;
   private final Metadata headers = new Metadata();
 
   public ChannelFactory(@Nullable Path caFile, @Nullable String token, EventLoop loop) {
-    this(caFile, token, loop, DEFAULT_WINDOW_BYTES);
+    this(caFile, token, loop, loop, DEFAULT_WINDOW_BYTES);
   }
 
   /** {@code windowBytes} is the flow control window of each stream. */
-  ChannelFactory(@Nullable Path caFile, @Nullable String token, EventLoop loop, int windowBytes) {
+  ChannelFactory(
+      @Nullable Path caFile,
+      @Nullable String token,
+      EventLoop loop,
+      Executor callbackExecutor,
+      int windowBytes) {
+    this.callbackExecutor = callbackExecutor;
     this.windowBytes = windowBytes;
     checkArgument(
         token == null || caFile != null,
@@ -117,7 +125,7 @@ public final class ChannelFactory {
         .eventLoopGroup(loop)
         .channelType(NioSocketChannel.class)
         // Like a direct executor this avoids a thread hop, but callbacks are never reentrant.
-        .executor(loop)
+        .executor(callbackExecutor)
         // A fixed window spares the pings with which gRPC would estimate the bandwidth.
         .flowControlWindow(windowBytes)
         .disableRetry()

@@ -8,11 +8,6 @@ import com.google.common.base.Throwables;
 import dev.factd.protocol.Topology;
 import io.grpc.ClientInterceptor;
 import io.grpc.Status;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -37,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * The I/O thread, the topology and the connections of one client or worker. Not a public API.
  *
  * <p>The I/O thread owns all state, here and in everything built on this class. Other threads may
- * call only {@link #execute}, {@link #isIoThread}, {@link #await}, {@link #getTopology}, {@link
- * #describeConnectivity} and {@link #close}.
+ * call only {@link #execute}, {@link #executeOrRun}, {@link #isIoThread}, {@link #await}, {@link
+ * #getTopology}, {@link #describeConnectivity} and {@link #close}.
  */
 public final class Cluster {
   /** Receives events on the I/O thread. */
@@ -67,8 +62,7 @@ public final class Cluster {
   private static final int MAX_DESCRIBED_ENDPOINT_COUNT = 5;
 
   private final ConnectionSettings settings;
-  private final EventLoopGroup loopGroup;
-  private final EventLoop loop;
+  private final IoLoop loop = new IoLoop();
   private final ChannelFactory channelFactory;
   private final ClusterIdentity identity;
   private final NodeSelector selector = new NodeSelector();
@@ -100,14 +94,14 @@ public final class Cluster {
     this.settings = settings;
     identity = new ClusterIdentity(settings.minEpoch());
     connectivity = "no response from " + settings.endpoints();
-    loopGroup =
-        new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("factd-io", true), NioIoHandler.newFactory());
-    loop = loopGroup.next();
     try {
       channelFactory =
           new ChannelFactory(
-              settings.caFile(), settings.token(), loop, settings.receiveBufferBytes());
+              settings.caFile(),
+              settings.token(),
+              loop,
+              loop::executeOnIoThread,
+              settings.receiveBufferBytes());
       // Rejects an invalid certificate or host name on the caller's thread.
       settings.endpoints().forEach(channelFactory::checkAddress);
     } catch (RuntimeException e) {
@@ -134,10 +128,28 @@ public final class Cluster {
   /** Queues a task for the I/O thread. Returns false if that thread has ended. */
   public boolean execute(Runnable task) {
     try {
-      loop.execute(task);
+      loop.executeOnIoThread(task);
       return true;
     } catch (RejectedExecutionException e) {
       return false;
+    }
+  }
+
+  /**
+   * Like {@link #execute}, but while the I/O thread is idle, the caller takes its role and runs the
+   * task at once. So the task must be short, and must pass the application's code to {@link
+   * #runCallback}.
+   */
+  public boolean executeOrRun(Runnable task) {
+    return loop.tryRunTask(task) || execute(task);
+  }
+
+  /** Runs {@code callback} now, or on the I/O thread if another thread has that role. */
+  public void runCallback(Runnable callback) {
+    if (loop.isBorrowedByCurrentThread()) {
+      execute(callback);
+    } else {
+      callback.run();
     }
   }
 
@@ -450,6 +462,6 @@ public final class Cluster {
 
   /** The quiet period lets the channels finish closing. */
   private void stopIoThread() {
-    var unused = loopGroup.shutdownGracefully(200, 2000, TimeUnit.MILLISECONDS);
+    var unused = loop.shutdownGracefully(200, 2000, TimeUnit.MILLISECONDS);
   }
 }

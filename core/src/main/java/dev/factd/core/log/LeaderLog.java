@@ -1,12 +1,12 @@
 package dev.factd.core.log;
 
 import dev.factd.core.api.CoalescedTask;
-import dev.factd.core.api.Pacer;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.RecordBuffer;
 import dev.factd.core.fact.RecordView;
 import dev.factd.core.fact.ShardEntry;
+import dev.factd.protocol.Pacer;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

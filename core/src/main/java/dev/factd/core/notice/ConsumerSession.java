@@ -1,10 +1,10 @@
 package dev.factd.core.notice;
 
-import dev.factd.core.api.Pacer;
 import dev.factd.core.api.Session;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ConsumerHello;
 import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.Pacer;
 import dev.factd.protocol.SubscriptionIdentity;
 import java.util.Map;
 import java.util.Set;

@@ -1,9 +1,9 @@
 package dev.factd.server.runtime;
 
+import dev.factd.client.internal.SelectorHandler;
 import dev.factd.core.api.EventLoop;
-import dev.factd.core.api.Pacer;
+import dev.factd.protocol.Pacer;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
 import java.util.Queue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
@@ -25,7 +25,7 @@ final class LoopThread extends SingleThreadIoEventLoop {
   private final Pacer pacer;
   private final EventLoop eventLoop = new NettyEventLoop(this);
   private volatile @Nullable Thread sleepingThread;
-  private volatile boolean isSelecting;
+
   private volatile long busyNanos;
   private long quantumEndNanos;
   private boolean hasRunTask;
@@ -33,7 +33,7 @@ final class LoopThread extends SingleThreadIoEventLoop {
 
   /** With a {@code pollIntervalNanos} of 0, every event wakes the thread. */
   LoopThread(ThreadFactory threadFactory, long pollIntervalNanos) {
-    super(null, threadFactory, NioIoHandler.newFactory());
+    super(null, threadFactory, _ -> new SelectorHandler());
     this.pollIntervalNanos = pollIntervalNanos;
     pacer = new Pacer(pollIntervalNanos);
   }
@@ -57,15 +57,6 @@ final class LoopThread extends SingleThreadIoEventLoop {
     return busyNanos;
   }
 
-  /** Netty would also write to the selector's descriptor while the thread runs or sleeps. */
-  @Override
-  public void execute(Runnable task) {
-    lazyExecute(task);
-    if (isSelecting) {
-      ioHandler().wakeup();
-    }
-  }
-
   /** Ends a sleep, for an urgent task that the caller has queued. */
   void endSleep() {
     LockSupport.unpark(sleepingThread);
@@ -77,10 +68,9 @@ final class LoopThread extends SingleThreadIoEventLoop {
       hasWorked = false;
       sleepUntilNextPoll();
     }
-    // The handler checks for tasks after this write, and before it blocks.
-    isSelecting = true;
+
     int eventCount = super.runIo();
-    isSelecting = false;
+
     hasWorked |= eventCount > 0;
     return eventCount;
   }

@@ -1,13 +1,13 @@
 package dev.factd.core.repair.worker;
 
 import dev.factd.core.api.EncodedResponse;
-import dev.factd.core.api.Pacer;
 import dev.factd.core.api.Session;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.ProtoFields;
 import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.Outcome;
+import dev.factd.protocol.Pacer;
 import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.ReadResponse;
 import dev.factd.protocol.WorkRequest;

@@ -1,4 +1,4 @@
-package dev.factd.core.api;
+package dev.factd.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,10 +1,10 @@
-package dev.factd.core.api;
+package dev.factd.protocol;
 
 /**
  * The pacing rule of every stage and thread: a flush needs no delay while a token bucket has
  * credit, and otherwise follows the previous one by an interval. So an idle node adds no latency,
  * and a busy one forms batches. See journal/pacing.md. Any thread may call it: a race only changes
- * a delay.
+ * a delay. Not a public API.
  */
 public final class Pacer {
   /** The flushes that a full bucket permits. A chain of dependents needs a few for each level. */
@@ -26,7 +26,7 @@ public final class Pacer {
   public long getDelayNanos(long intervalNanos, long nowNanos) {
     return getCreditNanos(nowNanos) >= refillNanos
         ? 0
-        : Math.clamp(flushedNanos + intervalNanos - nowNanos, 0, intervalNanos);
+        : Math.max(0, Math.min(flushedNanos + intervalNanos - nowNanos, intervalNanos));
   }
 
   /** Like {@link #getDelayNanos}, and records that flush. Calls before it is due share it. */
