@@ -18,9 +18,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.LongToIntFunction;
 
-/** A load generator process. The request thread sends, and the SDK's I/O threads record. */
+/** A load generator process. Sender threads start the calls, and the SDK's I/O threads record. */
 final class LoadHandler implements RoleHandler {
   private static final int CLOSED_LOOP_CLIENT_COUNT =
       Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -28,6 +31,9 @@ final class LoadHandler implements RoleHandler {
   // Of all clients together. A fixed count would shrink each node's batches in a large cluster.
   private static final int MIN_OUTSTANDING_COUNT = 6144;
   private static final int OUTSTANDING_COUNT_PER_NODE = 768;
+
+  /** A small client's caller sends its lookups itself, which one thread cannot do for a fleet. */
+  private static final int CLIENTS_PER_SENDER = 50;
 
   /** One entry of {@code lookups} or one lookup_burst, with its sequence of facts. */
   private record Traffic(Message.Burst burst, boolean hasWarmup, LongToIntFunction facts) {}
@@ -106,8 +112,29 @@ final class LoadHandler implements RoleHandler {
                 createSender(ownClients, traffic, false)));
       }
     }
-    OpenLoop.runSchedules(schedules, context.getIndex(), context.configuration().roleCount());
+    int maxClientCount = clientsByCount.values().stream().mapToInt(List::size).max().orElse(0);
+    runSenders(schedules, Math.ceilDiv(maxClientCount, CLIENTS_PER_SENDER));
     waitUntilIdle();
+  }
+
+  private void runSenders(List<OpenLoop.Schedule> schedules, int threadCount) {
+    int processCount = context.configuration().roleCount();
+    try (ExecutorService senders = Executors.newCachedThreadPool()) {
+      for (int index = 0; index < threadCount; index++) {
+        int partition = context.getIndex() + index * processCount;
+        RoleContext.exitOnFailure(
+            CompletableFuture.runAsync(
+                () -> runSender(schedules, partition, threadCount * processCount), senders));
+      }
+    }
+  }
+
+  private static void runSender(List<OpenLoop.Schedule> schedules, int partition, int count) {
+    try {
+      OpenLoop.runSchedules(schedules, partition, count);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void waitUntilIdle() throws InterruptedException {
