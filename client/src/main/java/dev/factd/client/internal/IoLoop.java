@@ -1,5 +1,6 @@
 package dev.factd.client.internal;
 
+import dev.factd.protocol.SelectorHandler;
 import io.grpc.Context;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;

@@ -1,6 +1,6 @@
 package dev.factd.server.runtime;
 
-import dev.factd.client.internal.SelectorHandler;
+import dev.factd.protocol.SelectorHandler;
 import dev.factd.core.api.EventLoop;
 import dev.factd.protocol.Pacer;
 import io.netty.channel.SingleThreadIoEventLoop;

@@ -1,4 +1,4 @@
-package dev.factd.client.internal;
+package dev.factd.protocol;
 
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Polls the NIO channels of one event loop. It signals the selector only while that blocks. Netty's
  * own handler also signals a running loop, and repeats each signal, which costs three more system
- * calls. See journal/fleet.md.
+ * calls. See journal/fleet.md. Not a public API.
  */
 public class SelectorHandler implements IoHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(SelectorHandler.class);
@@ -82,7 +82,7 @@ public class SelectorHandler implements IoHandler {
   }
 
   /** Returns false once an event or a task has arrived. Any thread may call it. */
-  final boolean isWaiting() {
+  public final boolean isWaiting() {
     return isWaiting.get();
   }
 
