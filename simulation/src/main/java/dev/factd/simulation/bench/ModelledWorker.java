@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 final class ModelledWorker {
   private static final int URGENT_PRIORITY = 2;
   private static final long TICK_NANOS = 20 * MILLISECOND;
+  private static final long MAX_FLUSH_INTERVAL_NANOS = 50 * MILLISECOND;
   private static final long HEARTBEAT_NANOS = 75 * MILLISECOND;
   private static final long MIN_FLUSH_INTERVAL_NANOS = 2 * MILLISECOND;
   private static final long MAX_QUEUE_NANOS = 100 * MILLISECOND;
@@ -95,7 +96,10 @@ final class ModelledWorker {
         task.connection.addResult(task, task.function.createRelease());
       }
     }
-    flushConnections();
+    if (isSaturated
+        || scheduler.getTimeNanos() - lastFlushNanos >= MAX_FLUSH_INTERVAL_NANOS - TICK_NANOS / 2) {
+      flushConnections();
+    }
     connections.forEach(Connection::sendHeartbeatIfDue);
     scheduler.schedule(TICK_NANOS, this::runTick);
   }
