@@ -1,6 +1,7 @@
 package dev.factd.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param receiveBufferBytes about how much each stream and each consumer reads ahead
  * @param minEpoch the client uses no node with a lower recovery epoch; a recovery or restore prints
  *     the value
+ * @param zone calls go to the nodes of this zone while those are healthy; empty for no preference
  */
 public record ClientOptions(
     List<String> endpoints,
@@ -37,7 +39,8 @@ public record ClientOptions(
     @Nullable String token,
     int maxPendingCount,
     int receiveBufferBytes,
-    long minEpoch)
+    long minEpoch,
+    String zone)
     implements ConnectionSettings {
   /** Exceeds the longest hold of a write, which is 16 s. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
@@ -48,6 +51,7 @@ public record ClientOptions(
 
   public ClientOptions {
     endpoints = List.copyOf(endpoints);
+    requireNonNull(zone, "zone");
     checkArgument(!endpoints.isEmpty(), "endpoints must have at least one host:port");
     for (String endpoint : endpoints) {
       HostAndPort address = HostAndPort.fromString(endpoint);
@@ -89,7 +93,8 @@ public record ClientOptions(
         null,
         DEFAULT_MAX_PENDING_COUNT,
         ChannelFactory.DEFAULT_WINDOW_BYTES,
-        0);
+        0,
+        "");
   }
 
   /** Parses comma-separated endpoints. */
@@ -99,37 +104,106 @@ public record ClientOptions(
 
   public ClientOptions withTimeout(Duration timeout) {
     return new ClientOptions(
-        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
+        endpoints,
+        timeout,
+        isPinned,
+        caFile,
+        token,
+        maxPendingCount,
+        receiveBufferBytes,
+        minEpoch,
+        zone);
   }
 
   public ClientOptions withPinned(boolean isPinned) {
     return new ClientOptions(
-        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
+        endpoints,
+        timeout,
+        isPinned,
+        caFile,
+        token,
+        maxPendingCount,
+        receiveBufferBytes,
+        minEpoch,
+        zone);
   }
 
   public ClientOptions withCaFile(@Nullable Path caFile) {
     return new ClientOptions(
-        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
+        endpoints,
+        timeout,
+        isPinned,
+        caFile,
+        token,
+        maxPendingCount,
+        receiveBufferBytes,
+        minEpoch,
+        zone);
   }
 
   public ClientOptions withToken(@Nullable String token) {
     return new ClientOptions(
-        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
+        endpoints,
+        timeout,
+        isPinned,
+        caFile,
+        token,
+        maxPendingCount,
+        receiveBufferBytes,
+        minEpoch,
+        zone);
   }
 
   public ClientOptions withMaxPendingCount(int maxPendingCount) {
     return new ClientOptions(
-        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
+        endpoints,
+        timeout,
+        isPinned,
+        caFile,
+        token,
+        maxPendingCount,
+        receiveBufferBytes,
+        minEpoch,
+        zone);
   }
 
   public ClientOptions withReceiveBufferBytes(int receiveBufferBytes) {
     return new ClientOptions(
-        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
+        endpoints,
+        timeout,
+        isPinned,
+        caFile,
+        token,
+        maxPendingCount,
+        receiveBufferBytes,
+        minEpoch,
+        zone);
   }
 
   public ClientOptions withMinEpoch(long minEpoch) {
     return new ClientOptions(
-        endpoints, timeout, isPinned, caFile, token, maxPendingCount, receiveBufferBytes, minEpoch);
+        endpoints,
+        timeout,
+        isPinned,
+        caFile,
+        token,
+        maxPendingCount,
+        receiveBufferBytes,
+        minEpoch,
+        zone);
+  }
+
+  public ClientOptions withZone(String zone) {
+    return new ClientOptions(
+        endpoints,
+        timeout,
+        isPinned,
+        caFile,
+        token,
+        maxPendingCount,
+        receiveBufferBytes,
+        minEpoch,
+        zone);
   }
 
   /** Omits the token. */

@@ -113,6 +113,7 @@ public final class FakeCluster implements AutoCloseable {
     nodes.add(
         NodeInfo.newBuilder()
             .setId(nodeId)
+            .setZone("zone-" + nodeId)
             .setClientAddress("127.0.0.1:" + servers.get(nodeId).getPort())
             .build());
   }

@@ -96,6 +96,8 @@ final class Dispatcher {
   }
 
   void start() {
+    // The leaders take the leases of a silent worker back, and a fleet has many idle streams.
+    cluster.limitProbeRate();
     streams.start();
   }
 

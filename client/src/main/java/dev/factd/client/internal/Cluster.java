@@ -3,6 +3,7 @@ package dev.factd.client.internal;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Throwables;
 import dev.factd.protocol.Topology;
@@ -60,6 +61,7 @@ public final class Cluster {
   private static final long TOPOLOGY_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int MAX_DESCRIBED_ENDPOINT_COUNT = 5;
+  private static final int MAX_PROBES_PER_TICK = 2;
 
   private final ConnectionSettings settings;
   private final IoLoop loop = new IoLoop();
@@ -87,6 +89,7 @@ public final class Cluster {
   private long pollNanos = System.nanoTime();
   private int pollIndex;
   private volatile String connectivity;
+  private boolean isProbeRateLimited;
   private boolean isChangePending;
   private boolean isClosed;
 
@@ -243,6 +246,18 @@ public final class Cluster {
     return nodesById.get(nodeId);
   }
 
+  /** Bounds the probes of idle streams in a large cluster, which then detects a failure later. */
+  public void limitProbeRate() {
+    isProbeRateLimited = true;
+  }
+
+  /** Returns the ticks that are added to each limit on the silence of a stream or route. */
+  int getProbeDelayTickCount() {
+    return isProbeRateLimited
+        ? Math.max(0, members.size() / MAX_PROBES_PER_TICK - NodeStream.PROBE_TICK_COUNT)
+        : 0;
+  }
+
   public NodeSelector getSelector() {
     return selector;
   }
@@ -350,8 +365,17 @@ public final class Cluster {
     boolean hasMember = members.stream().anyMatch(NodeConnection::isDirect);
     selector.setSlowNodeIds(getTopology().getSlowNodesList());
     selector.updateNodes(
-        hasMember ? members : List.copyOf(nodesById.values()), topology.getShardsList());
+        hasMember ? members : List.copyOf(nodesById.values()),
+        topology.getShardsList(),
+        listZoneNodeIds());
     notifyChange();
+  }
+
+  private Set<Integer> listZoneNodeIds() {
+    return topology.getNodesList().stream()
+        .filter(node -> !settings.zone().isEmpty() && node.getZone().equals(settings.zone()))
+        .map(node -> node.getId())
+        .collect(toSet());
   }
 
   /** Notifies the listeners in a later task, so that they are never reentered. */

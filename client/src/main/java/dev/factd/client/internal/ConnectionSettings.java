@@ -17,4 +17,6 @@ public interface ConnectionSettings {
   int receiveBufferBytes();
 
   long minEpoch();
+
+  String zone();
 }

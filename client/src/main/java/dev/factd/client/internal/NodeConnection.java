@@ -82,7 +82,15 @@ public final class NodeConnection {
 
   /** A relay that fails stays the route until another works. Valid with {@link #maintainRoute}. */
   boolean isReachable() {
-    return isDirect() || (route != null && silentTickCount < SUSPECT_TICK_COUNT);
+    return isDirect() || (route != null && silentTickCount < getSuspectTickCount());
+  }
+
+  private int getPollTickCount() {
+    return POLL_TICK_COUNT + cluster.getProbeDelayTickCount();
+  }
+
+  private int getSuspectTickCount() {
+    return SUSPECT_TICK_COUNT + cluster.getProbeDelayTickCount();
   }
 
   public NodeHealth getHealth() {
@@ -156,7 +164,8 @@ public final class NodeConnection {
     streamTimeout.tick();
     boolean hasExpired = false;
     for (NodeStream<?, ?> stream : streams) {
-      hasExpired |= stream.checkProgress(streamTimeout.getTickCount());
+      hasExpired |=
+          stream.checkProgress(cluster.getProbeDelayTickCount(), streamTimeout.getTickCount());
     }
     if (hasExpired) {
       streamTimeout.recordExpiry();
@@ -176,17 +185,17 @@ public final class NodeConnection {
     if (!isDirect()
         && direct != null
         && direct.getConnectedTickCount() >= RETURN_TICK_COUNT
-        && direct.getSilentTickCount() < POLL_TICK_COUNT) {
+        && direct.getSilentTickCount() < getPollTickCount()) {
       setRoute(direct);
     }
-    if (direct != null && direct.getSilentTickCount() >= POLL_TICK_COUNT) {
+    if (direct != null && direct.getSilentTickCount() >= getPollTickCount()) {
       direct.pollTopology();
     }
     silentTickCount =
         route != null && isDirect() ? route.getSilentTickCount() : silentTickCount + 1;
-    if (route != null && silentTickCount < SUSPECT_TICK_COUNT) {
+    if (route != null && silentTickCount < getSuspectTickCount()) {
       alternative = null;
-      if (silentTickCount >= POLL_TICK_COUNT) {
+      if (silentTickCount >= getPollTickCount()) {
         pollRoute();
       }
     } else if (alternative == null || !alternative.isConnected()) {

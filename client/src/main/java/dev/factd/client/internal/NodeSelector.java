@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +35,7 @@ public final class NodeSelector {
   private final Map<Integer, BitSet> shardsByNodeId = new HashMap<>();
   private List<NodeConnection> nodesInIdOrder = List.of();
   private List<List<Integer>> replicasByShard = List.of();
+  private Set<Integer> zoneNodeIds = Set.of();
 
   /** In order of preference. */
   private List<NodeConnection> nodes = List.of();
@@ -90,6 +92,10 @@ public final class NodeSelector {
     return rankedNodes;
   }
 
+  List<NodeConnection> getPreferenceOrder() {
+    return nodes;
+  }
+
   public boolean hasEveryShard(NodeConnection node) {
     return getShards(node).cardinality() == replicasByShard.size();
   }
@@ -112,12 +118,18 @@ public final class NodeSelector {
     slowNodeIds = nodeIds;
   }
 
-  /** Orders the nodes by greedy set cover, if they or their replicas have changed. */
-  void updateNodes(List<NodeConnection> newNodes, List<ShardInfo> shards) {
+  /**
+   * Orders the nodes by greedy set cover, if they or their replicas have changed. Those with {@code
+   * newZoneIds} are in the client's zone, and come first.
+   */
+  void updateNodes(List<NodeConnection> newNodes, List<ShardInfo> shards, Set<Integer> newZoneIds) {
     List<List<Integer>> newReplicas = Lists.transform(shards, ShardInfo::getReplicasList);
-    if (newNodes.equals(nodesInIdOrder) && newReplicas.equals(replicasByShard)) {
+    if (newNodes.equals(nodesInIdOrder)
+        && newReplicas.equals(replicasByShard)
+        && newZoneIds.equals(zoneNodeIds)) {
       return;
     }
+    zoneNodeIds = newZoneIds;
     nodesInIdOrder = newNodes;
     replicasByShard = newReplicas;
     shardsByNodeId.clear();
@@ -134,7 +146,8 @@ public final class NodeSelector {
       NodeConnection next =
           Collections.min(
               remainingNodes,
-              Comparator.comparingDouble(node -> computeCoveredFraction(node, coveredShards)));
+              Comparator.comparing((NodeConnection node) -> !zoneNodeIds.contains(node.getId()))
+                  .thenComparingDouble(node -> computeCoveredFraction(node, coveredShards)));
       remainingNodes.remove(next);
       nodes.add(next);
       coveredShards.or(getShards(next));

@@ -28,6 +28,7 @@ public abstract class NodeStream<Q, R extends Message> {
   private final String address;
   private final ClientCall<Q, R> call;
   private int silentTickCount;
+  private int delayTickCount;
   private int uploadTickCount;
 
   /** The responses that were not followed by a request for the next. */
@@ -122,20 +123,25 @@ public abstract class NodeStream<Q, R extends Message> {
     }
   }
 
-  /** Probes a silent stream. Returns true if it was cancelled after {@code timeoutTickCount}. */
-  final boolean checkProgress(int timeoutTickCount) {
+  /**
+   * Probes a silent stream. Returns true if it was cancelled after {@code timeoutTickCount}. Both
+   * happen {@code nextDelayTickCount} later.
+   */
+  final boolean checkProgress(int nextDelayTickCount, int timeoutTickCount) {
+    // A delay that changed during a silence could skip its probe.
+    delayTickCount = silentTickCount == 0 ? nextDelayTickCount : delayTickCount;
     if (!isWritable || withheldCount > 0) {
       silentTickCount = 0;
       return false;
     }
-    boolean isProbing = silentTickCount >= PROBE_TICK_COUNT;
+    boolean isProbing = silentTickCount >= PROBE_TICK_COUNT + delayTickCount;
     if ((!isProbing && !isInUse())
         || (hasBufferedRequests() && ++uploadTickCount % UPLOAD_TIMEOUT_FACTOR != 0)) {
       return false;
     }
-    if (++silentTickCount == PROBE_TICK_COUNT) {
+    if (++silentTickCount == PROBE_TICK_COUNT + delayTickCount) {
       sendProbe();
-    } else if (silentTickCount > timeoutTickCount) {
+    } else if (silentTickCount > timeoutTickCount + delayTickCount) {
       isWritable = false;
       call.cancel("the stream has no response to a probe", null);
       return true;

@@ -1,8 +1,8 @@
 package dev.factd.server.runtime;
 
-import dev.factd.protocol.SelectorHandler;
 import dev.factd.core.api.EventLoop;
 import dev.factd.protocol.Pacer;
+import dev.factd.protocol.SelectorHandler;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.Queue;
 import java.util.concurrent.ThreadFactory;
