@@ -59,8 +59,9 @@ takes under 10,000. Of 95 seeds with a large graph, the slowest ends its three r
 
 - A commit of release 0.5.0 or earlier names no bucket, so all such facts of a function go stale at its first step.
 - An aggregate over a function has up to 1,024 more entries, and is repaired after each step.
-- The cost of the bucket entries to lookups and commits outside a rollout was not measured on its own.
 
-## Next steps
+## Cost when unused
 
-Measure that cost.
+No build without the features exists to compare with, so this is a share of one CPU profile: `fulwood-small` at a twentieth of its size, on 3 cores, without the compiler's threads. Buckets, deployments,
+ages, expiry, guards and token checks had 38 of 8,417 samples, or 0.5%. That omits the authorizing wrappers of calls, whose frames also cover the calls themselves; with them it is 2.8%.
+By its encoding, a commit stores 7 more bytes for its time and function version, and up to 2 for each function in its closure.

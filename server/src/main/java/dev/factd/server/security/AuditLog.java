@@ -26,7 +26,9 @@ final class AuditLog {
 
   private AuditLog() {}
 
-  /** Returns the changes of function versions, rollouts, hold policies and guards. */
+  /**
+   * Returns the changes of function versions, rollouts, hold policies, guards and define on read.
+   */
   static List<Change> findAdministrativeChanges(WriteRequest request) {
     List<Change> changes = List.of();
     for (Change change : request.getChangesList()) {
@@ -34,7 +36,8 @@ final class AuditLog {
           switch (change.getChangeCase()) {
             case SET_FUNCTION_VERSION, CHANGE_ROLLOUT, SET_HOLD_POLICY -> true;
             case PUT, DELETE_EVIDENCE ->
-                ChangeKeys.getKey(change).startsWith(SystemKeys.GUARD_PREFIX);
+                ChangeKeys.getKey(change).startsWith(SystemKeys.GUARD_PREFIX)
+                    || ChangeKeys.getKey(change).startsWith(SystemKeys.DEFINE_ON_READ_PREFIX);
             case REDEFINE_FACT, INVALIDATE_FACT, DELETE_FACT, CHANGE_NOT_SET -> false;
           };
       if (isAdministrative) {
