@@ -36,7 +36,11 @@ final class ChurnAnalysis {
         .put("write_count", writes.size())
         .put("revision_count", writes.stream().map(Measurements.Write::revision).distinct().count())
         .put("ack_p99_ms", Latencies.fromWrites(writes).getPercentileMillis(99))
-        .put("max_stale_ms", Figures.toMillis(findMaxStaleNanos(recording, dependents, window)))
+        .put(
+            "max_stale_ms",
+            Figures.toMillis(
+                findMaxStaleNanos(
+                    recording, dependents, window, recoveredNanos.orElse(Recording.NEVER))))
         .put(
             "wasted_compute_fraction",
             Figures.divide(
@@ -82,13 +86,13 @@ final class ChurnAnalysis {
 
   /** Returns NaN if some dependent had no commit after the window's start. */
   private static double findMaxStaleNanos(
-      Recording recording, Dependents dependents, Interval window) {
+      Recording recording, Dependents dependents, Interval window, long recoveredNanos) {
     LongSummaryStatistics gaps =
         recording
             .commits
             .streamFacts()
             .filter(commits -> dependents.contains(commits.fact()))
-            .mapToLong(commits -> findMaxGapNanos(commits.observedNanos(), window))
+            .mapToLong(commits -> findMaxGapNanos(commits.observedNanos(), window, recoveredNanos))
             .filter(nanos -> nanos > 0)
             .summaryStatistics();
     return gaps.getCount() < dependents.getCount()
@@ -96,12 +100,15 @@ final class ChurnAnalysis {
         : (double) Math.max(0, gaps.getMax());
   }
 
-  /** Returns the longest interval between commits that starts within the window. */
-  private static long findMaxGapNanos(List<Long> commitNanos, Interval window) {
+  /**
+   * Returns the longest interval between commits that starts within the window. A commit after
+   * {@code recoveredNanos} has another cause: the repair was seen before the last acknowledgement.
+   */
+  static long findMaxGapNanos(List<Long> commitNanos, Interval window, long recoveredNanos) {
     long maxGapNanos = 0;
     long previousNanos = window.startNanos();
     for (long nanos : commitNanos) {
-      if (nanos > previousNanos && previousNanos < window.endNanos()) {
+      if (nanos > previousNanos && previousNanos < window.endNanos() && nanos <= recoveredNanos) {
         maxGapNanos = Math.max(maxGapNanos, nanos - previousNanos);
         previousNanos = nanos;
       }

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class EvidenceWriter implements AutoCloseable {
   private static final int CLIENT_ID = 0;
   private static final long LOAD_GENERATION = 0;
-  // One client's I/O thread needs about 8 microseconds for a write.
-  private static final int MAX_WRITES_PER_SECOND_PER_CLIENT = 25_000;
+  // A client has at most 4,096 writes outstanding, so this rate allows a latency of 330 ms.
+  private static final int MAX_WRITES_PER_SECOND_PER_CLIENT = 12_500;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final Run run;
