@@ -49,7 +49,6 @@ import org.jspecify.annotations.Nullable;
 public final class ShardRepairs {
   private static final int TICKS_PER_LEASE_CHECK = 5;
   private static final int NEARLY_IDLE_TASK_COUNT = 100;
-  private static final int MIN_STORM_GROWTH_PER_TICK = 1024;
 
   private final LeaderTerm term;
   private final RepairHost host;
@@ -231,10 +230,7 @@ public final class ShardRepairs {
     if (!finder.isScanning() && !term.store().getSplitState().isHandingOff()) {
       watermark.advance(finder.getProcessedRevision(), now);
     }
-    // Until a storm is found, most dependents would wait for inputs that have no repair yet.
-    boolean isFindingStorm =
-        finder.hasWork() && staleFacts.getCount() - staleCount >= MIN_STORM_GROWTH_PER_TICK;
-    queue.startInterval(isFindingStorm ? 0 : leases.getCount());
+    queue.startInterval(leases.getCount());
     scheduler.requestStep();
     causes.dropExpiredCauses(now);
     RepairReport.Builder report = causes.createReport(now);
