@@ -83,10 +83,41 @@ The steps were not timed one by one, since the host's contention moved single ru
   limits was on a busy host, and showed nothing.
 - **That readers contend for a table's lock word.** The time in `RecordHeap.load` was the same on 4 and on 32 cores, so a version in each slot was not built.
 
+## What limits the peak
+
+One profile and four further runs of `fulwood-small.json --peak` on 32 vCPUs, with the CPU time of each thread:
+
+- **The nine leader threads.** They were 82 to 87% busy at 373,000 commits a second, while 11 cores were idle. A leader spends about 20 µs on a commit. The workers
+  and subscribers took 16 µs for each commit, and their busiest thread 29% of a core, so they are not the limit and were left alone.
+- **No single stage.** As shares of the servers' time: resolving inputs 9%, validation 8%, waits for inputs 7%, finding and loading 7%, snapshots 9%, worker sockets 9%,
+  barriers 6%, log writes 6%, the collector 5%. No method of the project had over 2%.
+- **The rank of popular facts causes the waits.** There were about 0.3 input requests for each commit after the lookup phase, and 0.07 without it.
+  A fact that has been read starts before its inputs, and so must request them.
+
+A load of 10 million facts on six nodes took 112 µs of server time for each fact, and 25 of the 32 cores. The target of 80 s for 40 million allows about 45 µs.
+Remote inputs took about 22%, applying definitions and first commits 15%, barriers 9% and worker sockets 7%.
+
+| Change | Its own effect |
+| --- | --- |
+| A shard near `snapshot-log-bytes` takes a snapshot after up to three times as much log. | SNAPSHOT_GAIN |
+| Records are read without short-lived readers, and an entry is prefetched 64 records at a time. | 3.8 to 4.1 GB were allocated in a small peak phase, against 4.2 to 4.5, in three alternating runs. The shard threads' time did not change. |
+| `InputCopies` holds pages of bytes, not objects. | None that a load in virtual time could show: 39.8 to 43.9 CPU seconds against 41.4 to 44.2, in three alternating runs. On six servers the objects had taken 4% of the time, and the collector 8%. That was not measured again. |
+| The load runs up to 200,000 stale facts ahead in a shard, not 40,000. | Not measured. |
+
+These were tried and removed:
+
+| Attempt | Result |
+| --- | --- |
+| Few waits while a storm is being found | The guess was that dependents start before their inputs are found. The number of requests stayed the same. Its first form would also have limited waits for good under steady writes. |
+| No priority for a fact that was read once | In virtual time, valid lookups of a storm's facts fell by 0.4 to 2.2 points. |
+| The same, only if the leaders limit the storm | The waits took a quarter less time, which is about 2% of all. Valid lookups fell from 74% to 69%. |
+| The default inlining limits | 290,000 commits a second in one run, with twice the compiler's time. |
+
 ## Next
 
-1. A shard's leader is one thread, so 9 shards may bound the peak before the cores do. One run with 18 shards gave 399,000 commits a second, and two with 9 gave 326,000 and 398,000, so that is unproven.
-2. A wait for an input still makes many objects on two leaders. With 6 nodes, half of all inputs take that path, which probably bounds the load of 40 million facts.
-3. A snapshot rewrites about one record for each commit. A longer interval trades that for disk space and restart time.
-4. A log entry is copied four times between the leader's buffer and a follower's table, which is 15% of the allocated bytes.
-5. Each replica inserts the postings of a first commit, a fifth of the shard threads' time during a load.
+1. The target needs 8 µs on a leader's thread, or more leaders. Resolving inputs only reads tables that any thread may read, so it could leave the leader's thread, with
+   the encoding of leases. That is about a third of its time.
+2. A wait for an input makes many objects on two leaders, and its task resolves all inputs twice. Requesting the remote inputs of a batch of rows before they become tasks would avoid both.
+3. A log entry is copied four times between the leader's buffer and a follower's table. That is 20% of the allocated bytes, but under 2% of the time.
+4. A restarted replica's pass spends 26% on merging postings, and 19% on the versions of one record at a time.
+5. Each replica inserts the postings of a first commit, which is 15% of the servers' time during a large load.
