@@ -59,6 +59,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The repair engine of 0.4.0](repair-engine.md)
 - [Logged outcomes](logged-outcomes.md)
 - [Status rows](status-rows.md)
+- [Where a storm's time goes](shapes.md)
 - [Staleness detection](staleness-detection.md)
 - [Scheduling](scheduling.md)
 - [Leases](leases.md)

@@ -53,15 +53,15 @@ The virtual ones are of 15f8c389, at a scale of 0.1, or 0.02 for `revalue`. No r
 | `revalue`: storms over their floor | 1.3 | 1.15, 1.05 | 2.3, 2.2 |
 | `revalue`: small changes beside them, ms | 63 | 64, 111, 66 | 822, 360, 833 |
 
-Every real limit is missed. The policy meets the limits of the storms in virtual time, which has unlimited cores, so the real gap is probably CPU time and queuing. These runs were not profiled.
+Every real limit is missed. The policy meets the limits of the storms in virtual time, which has unlimited cores, so the real gap is probably CPU time and queuing. [Later runs](shapes.md) were profiled.
 The rows and the index were not timed alone on real processes.
 
 ## Remaining work
 
-1. **Size.** `core.repair` and `core.inspect` have 14,085 lines, and `core.index` 742. Release 0.5.0 had 11,421, and the target was a quarter less. Rollouts, guards and flat leases added about 1,600.
-   Tasks and rows are described twice, in `InputDescriber`, `RepairDescriber` and `CycleDetector`. Keeping all state of a blocked fact in its row would remove that.
-2. **One-way stages.** Finding (`StaleFinder`, `CandidateBatch`, `CandidateChecker`) and ordering (`TaskLoader`, `TaskQueue`) no longer call back. `TaskTable.Listener` still does.
-   Its status changes cannot simply be queued: a published version promises that the earlier ones have been sent.
+1. **Size.** `core.repair` and `core.inspect` have about 14,500 lines. Release 0.5.0 had 11,421, and the target was a quarter less. No method is unused, and nothing serves the old task limit.
+   What remains twice is the state of a blocked fact: a task with a subscription, and a row with a watch, each with its own path in `InputDescriber`, `RepairDescriber`, `CycleDetector` and the waits.
+   Only one representation would remove a large part. `HintCache`, `FailureMessages` and partial waits could go if the window counted bytes.
+2. **One-way stages.** `TaskTable.Listener` is gone: status changes are a queue that the publisher drains before it sends a version. `ShardRepairs` lists the stages. `WorkerPool` and `InputWait` still call back.
 3. **Allocation.** A stale fact still allocates a function name, a rank and a list key, which die at once. Each repair allocates a task and a copy of its record.
 4. **Memory.** A node reserves 120 bytes for each fact replica, for a storm of all facts. A fact that is merely stale needs half of its row.
 5. Replicas search a storm that lasts over 10 s, although its leader is making progress. They could wait for the watermark instead.
