@@ -41,7 +41,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Lookups and writes
 
-- [The path of an evidence write](evidence-path.md): a profile, and the plan for 250,000 writes a second.
+- [The path of an evidence write](evidence-path.md): five steps with their gains, the retry history, where one copy on each node ends, and a design for 400 million records.
 - [The barrier](barrier.md)
 - [The barrier counts Raft's voters](barrier-quorum.md)
 - [The lookup path](lookup-path.md)

@@ -12,6 +12,7 @@ import dev.factd.protocol.WriteResponses;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.stub.StreamObserver;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -37,9 +38,9 @@ public class WriteLoad {
   public static void main(String[] arguments) throws InterruptedException {
     FactdClient client = FactdClient.connect(arguments[0]);
     revision = client.put("start", ByteString.EMPTY).getRevision();
-    var channel = Grpc.newChannelBuilder(arguments[0], InsecureChannelCredentials.create());
-    StreamObserver<WriteRequests> stream =
-        FactdGrpc.newStub(channel.directExecutor().build()).streamWrites(new Receiver());
+    var builder = Grpc.newChannelBuilder(arguments[0], InsecureChannelCredentials.create());
+    var channel = builder.directExecutor().build();
+    StreamObserver<WriteRequests> stream = FactdGrpc.newStub(channel).streamWrites(new Receiver());
     for (String line; (line = IO.readln()) != null; ) {
       int count = Integer.parseInt(line.split(" ")[1]);
       long startNanos = System.nanoTime();
@@ -53,6 +54,7 @@ public class WriteLoad {
       }
       IO.println((System.nanoTime() - startNanos) / 1e9 + " " + FAILURE_COUNT.getAndSet(0));
     }
+    Reference.reachabilityFence(channel);
     System.exit(0);
   }
 

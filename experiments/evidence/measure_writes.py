@@ -3,7 +3,7 @@
 
 Usage: measure_writes.py FACTD NODE_COUNT SHARD_COUNT PHASE...
 
-A phase is bulk=RECORDS, single=WRITES, staged=ROWS, memory or restart. For each node, it prints the
+A phase is bulk=RECORDS, single=WRITES, staged=ROWS, wait=SECONDS, memory or restart. For each node, it prints the
 CPU microseconds of each group of threads for one record. FACTD_BASE_PORT selects the ports.
 """
 
@@ -105,6 +105,8 @@ def main() -> None:
             for phase in sys.argv[4:]:
                 if phase == "memory":
                     print(f"resident: {read_resident_bytes(nodes[-1].pid) >> 20} MiB")
+                elif phase.startswith("wait="):
+                    time.sleep(float(phase.removeprefix("wait=")))
                 elif phase == "restart":
                     nodes[-1].kill()
                     nodes[-1].wait()
