@@ -48,6 +48,9 @@ class ExactModel:
         self._worker = cluster.start_java("ModelWorker", cluster.endpoints)
         self._client = cluster.create_client()
         self._cache = NoticeCache(self._client)
+        # A shard with over 32 subscriptions skips unmatched notices in another way.
+        prefixes = [f"f/{index}" for index in range(10, 10 + generator.choice([0, 40]))]
+        self._prefix_caches = {prefix: NoticeCache(self._client, prefix) for prefix in prefixes}
         keys = list(self._graph.definitions)
         self._client.define_all(self._graph.create_definitions(generator.sample(keys, len(keys))))
         (cluster.directory / "keys.txt").write_text("\n".join(keys + LATE_KEYS))
@@ -67,7 +70,7 @@ class ExactModel:
             else:
                 self._run_write_round()
             self._check_dependents()
-        return f"{round_count} rounds"
+        return f"{round_count} rounds, {1 + len(self._prefix_caches)} subscriptions"
 
     def _run_write_round(self) -> None:
         change = self._graph.apply_random_change()
@@ -135,7 +138,12 @@ class ExactModel:
 
     def _wait_for_states(self) -> None:
         def list_outdated_keys() -> list[str]:
-            return [key for key, state in self.states.items() if self._cache.get_value(key) != state.value]
+            return [
+                key
+                for key, state in self.states.items()
+                for cache in (self._cache, self._prefix_caches.get(key[:4], self._cache))
+                if cache.get_value(key) != state.value
+            ]
 
         if not wait_until(lambda: not list_outdated_keys(), 120, 0.3):
             print(self._cluster.run_command("list", "--status", "stale", "--summary", must_succeed=False))

@@ -1,15 +1,15 @@
-"""A subscriber's copy of all facts. It sends no lookup, which could start a repair that the cluster has missed."""
+"""A subscriber's copy of facts. It sends no lookup, which could start a repair that the cluster has missed."""
 
 from collections import Counter
 from typing import Any
 
 
 class NoticeCache:
-    def __init__(self, client: Any) -> None:
+    def __init__(self, client: Any, prefix: str = "") -> None:
         self.commit_counts: Counter[str] = Counter()
         self._entries: dict[str, tuple[int, str | None]] = {}
-        client.subscribe("cache", include_values=True)
-        client.consume("cache", self._apply_batch)
+        client.subscribe(f"cache/{prefix}", prefix, include_values=True)
+        client.consume(f"cache/{prefix}", self._apply_batch)
 
     def get_value(self, key: str) -> str | None:
         return self._entries.get(key, (0, None))[1]
