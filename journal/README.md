@@ -103,6 +103,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Verification of release 0.5.0](verification-0.5.0.md)
 - [Verification of the fixes in format 4](verification-format-4.md)
 - [Verification of the new Raft, engine and features](verification-redesign.md)
+- [Verification of the evidence path, the waits and the smaller engine](verification-evidence-path.md)
 
 ## Measuring
 

@@ -1,0 +1,27 @@
+# Verification of the evidence path, the waits and the smaller engine
+
+A model that wrote none of them tested each change on real processes soon after it landed, on four cores of a machine whose load average was 70 or more. So no run measures a time.
+[`experiments/verification`](../experiments/verification/README.md) has the exact models. The black-box histories use a checker outside the repository.
+
+
+## What failed
+
+| Finding | How it was found | State |
+| --- | --- | --- |
+| `--force-members` and a restore went ahead beside a paused majority. | The known issue had been argued to be inherent. That holds behind a partition, but its test paused the nodes, and a paused process accepts TCP connections while a dead one refuses them. | Fixed; the partition remains. |
+| The PostgreSQL source kept a renamed enum label, and `export` made expiring records permanent. | Reading the manual for documented wrong answers | Fixed |
+| A second wait for a revision missed the dependents since the first, and their failures. Release 0.5.0 has this too. | The first fix of the early wait had documented it as a limit. | Fixed |
+| A wait ended before the end of a chain whose missing input a redefinition had created, in 7 of 35 rounds with a broken link. | `waits`, after both earlier fixes | Fixed: 0 of 115 rounds |
+
+The earlier exact model had checked no wait after a first definition. With chains, slow links and a slow last level, `waits` showed the original bug within 40 s.
+
+## Wrong guesses of the checks
+
+- A wait covers no fact before its first run, and none that was repaired before a later delete. Three early reports were such errors of the new scenarios.
+- One wait ended before the last of eight first runs. The scenario had not checked that this fact was blocked yet; a run that waits for a running input is no dependent of what that input reads.
+  That cause was inferred, not traced. The scenario now requires each reader in the listing of dependents, and has not failed since.
+- The black-box seed that had timed out beside another test suite passed every repetition.
+
+## Not tested
+
+Zones, TLS under faults, a rolling upgrade, the recovery flags, the Java publisher on a slow link, and the Python SDK of 0.5.0. No graph had more than 40,000 facts.
