@@ -3,6 +3,16 @@
 A model that wrote none of them tested each change on real processes soon after it landed, on four cores of a machine whose load average was 70 or more. So no run measures a time.
 [`experiments/verification`](../experiments/verification/README.md) has the exact models. The black-box histories use a checker outside the repository.
 
+| What | How | Result |
+| --- | --- | --- |
+| P1 to P6 | 16 black-box histories on 3 to 7 nodes: 159 faults, 776,862 lookups, 44,172 writes, 78,700 commits. 2 runs of `factd verify`. | No violation |
+| Retries and atomic writes | 17 runs of `writes`: 645,417 writes, 318,012 retries of old ones, 3,727 atomic writes of up to 40,000 keys | Each retry got its first response. No read had part of a write. |
+| The filter of changed keys | In those runs, 5,228 writes to a key that a run had just read for the first time | Every dependent was repaired without a lookup. |
+| The evidence table | 2 runs of `records`, with over a million changes and 360,000 records each | Exact after every fault |
+| The engine | 18 runs of `model`, 358 rounds, on 3 and 5 nodes; one with heaps of 200 MB | Exact |
+| Waits | 11 passing runs of `waits`, 305 rounds | See below for the failing runs. |
+| Upgrades | 6 runs on the directories and backups of three nodes of 0.3.0, 0.4.0 and 0.5.0, with their Java workers | Every value and version was kept. |
+| The connectors | 2 runs of `kafka`, with deleted subscriptions, and 2 of `postgres` after its fix | In order, exact, and no part of a transaction |
 
 ## What failed
 
