@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Rejoin with an old or empty disk](rejoin.md)
 - [One command after a power cycle](trust-disks.md)
 - [Takeover](takeover.md): a shard continues when a second replica fails.
+- [Zone loss, upgrades and the remaining waits](overlapping-failures.md)
 - [Demotion, empty storage and recovery epochs](identity.md)
 - [Incarnations](incarnations.md)
 - [Event loops](event-loops.md)

@@ -78,8 +78,20 @@ Of 26,000 further seeds, on b86341c9 and shortly after, one stalled in a listing
 | 3. Existing tests | They pass on the core. |
 | 4. Review | Two models that had not written the core read it. The second wrote `ReplicaScheduleTest`, which found two stalls after recoveries. |
 
+## One build
+
+The gate's 100,000 seeds on one commit have not run: the idle time of a shared machine allowed 40,000, from 3,000,000. The build was e883581c before its rebase over 28e09e4d.
+It has rolling upgrades and `factd node trust-disks` among its faults. Eight seeds failed, and each passes on that build with only its fix.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| Six, such as 3038239 | Each repeated `trust-disks` and each replica that adopts its term adds 1 s to the epoch, which was up to 9 s ahead of the clock. A restore in that time took a lower base version, and applied a retry twice. | The simulation waits for the clock. **The product keeps this limit**, which [backup.md](../docs/backup.md#the-base-version) states. |
+| 3035196 | A wiped node rightly waited for an operator beside an uncommitted change of voters. The simulated operator looked only at the committed voters. | It also looks at the newest log. |
+| 3026000 | A demoted voter was not promoted for 90 s, while a rollout saturated links of 200 kB/s. It is ready once the rollout has ended. Its node also counted as silent every 20 s, for an unknown reason. | The wait for readiness follows the rollouts. |
+
+Seed 711264 of a later build expected a refused subscription after an epoch of a shard that had not yet imported its facts. The oracle now ignores such a shard; that seed was not replayed.
+
 ## Remaining
 
 - Run 100,000 seeds on one commit. A core does 2 to 3 a second, and the profile is flat.
-- The seeds never call `factd node trust-disks`, and raise no feature level.
 - A downloading or loading replica's disk errors, and a sync that fails, are tested only on real files.

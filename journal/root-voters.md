@@ -57,7 +57,7 @@ Ranking the pairs above the source's load gave the same counts, and one more mov
 `factd upgrade finalize` is a membership change that raises the layout's feature level. The node that receives it checks the heartbeats of all members. That check only prevents an outage: a node that lacks the level stops.
 
 One run on three real nodes used two builds that differ only in `FeatureLevel.MAX_SUPPORTED`, under the traffic of `smoke.json` on 4 shared cores. Two nodes upgraded, the command was refused, one went back, all upgraded, and the command succeeded.
-No lookup was refused, and 359,833 operations had no violation. Each stop took 0.8 to 1.2 s. The old build then refused to start. No message depends on a level yet, and neither peak load, faults nor the simulation have run with two levels.
+No lookup was refused, and 359,833 operations had no violation. Each stop took 0.8 to 1.2 s. The old build then refused to start. No message depends on a level yet. [Later runs](overlapping-failures.md) added faults.
 
 ## Remaining
 

@@ -37,6 +37,9 @@ By argument only:
 | --- | --- |
 | A record in the layout | It needs the root group, which waits too if one of its voters is missing. |
 | A takeover | It needs a voter that has forgotten nothing. |
-| Commits that wait for every in-sync replica | No operator would be needed, but the slowest replica would set every commit's latency. It was not built or measured. |
+| Commits that wait for every in-sync replica | No operator would be needed, but the slowest replica would set every commit's latency. [Its cost](overlapping-failures.md#commits-that-wait-for-every-in-sync-replica) is measured. |
 
-The rule for a trusted disk is unchanged, so the model's scenario `TRUST` covers it. `TrustDisksTest` scripts the command; the random seeds do not use it.
+The rule for a trusted disk is unchanged, so the model's scenario `TRUST` covers it. `TrustDisksTest` scripts the command, and some of the seeds that end with a recovery repeat it while nodes restart.
+
+Those seeds found one bug. Only the shards that waited interrupt their subscriptions, so a subscribe succeeded in some shards and was refused in others. The node reported that as an unknown outcome,
+which clients retry for ever. It now passes the refusal on.

@@ -11,16 +11,18 @@ from pathlib import Path
 
 workload = json.loads(Path("workloads/fulwood-small.json").read_text())
 for family in workload["evidence"][1:] + workload["facts"]:
-    family["count"] //= 5
-workload["duration_s"] = 30
-workload["cluster"]["nodes"] = 5
+    family["count"] //= 100
+for traffic in workload["lookups"]:
+    traffic["rate_per_s"] //= 200
+workload["writes"][0]["rate_per_s"] = 20
+for family in workload["facts"]:
+    family["compute_ms"] = {"median": 0.1, "p99": 0.2}
+workload["workers"]["processes"] = 1
+workload["duration_s"] = 24
 workload["events"] = [
-    {"at_s": 1, "type": "storm", "evidence": "fx_rate", "indexes": [0]},
-    {"at_s": 7, "type": "storm", "evidence": "fx_rate", "indexes": [1]},
-    {"at_s": 12, "type": "pause_node", "target": 4, "duration_s": 2},
-    {"at_s": 17, "type": "slow_node", "target": 3, "duration_s": 5, "sync_delay_ms": 20},
-    {"at_s": 18, "type": "storm", "evidence": "fx_rate", "indexes": [2]},
-    {"at_s": 25, "type": "kill_node", "target": 2, "duration_s": 2},
+    {"at_s": 12, "type": "pause_node", "target": 0, "duration_s": 1},
+    {"at_s": 15, "type": "slow_node", "target": 1, "duration_s": 4, "sync_delay_ms": 40},
+    {"at_s": 22, "type": "kill_node", "target": 2, "duration_s": 1},
 ]
 with tempfile.TemporaryDirectory() as directory:
     workload_file, report_file = Path(directory, "workload.json"), Path(directory, "report.json")
@@ -29,8 +31,5 @@ with tempfile.TemporaryDirectory() as directory:
     report = json.loads(report_file.read_text())
 
 print({name: value for name, value in report["writes"].items() if name.startswith("notice")})
-for storm in report["storms"]:
-    print("storm", storm["recovery_ms"], "stale hit p99", storm["waiting_lookups"]["stale_hit_p99_ms"])
 for fault in report["faults"]:
-    print(fault["type"], {name: value for name, value in fault.items() if "gap" in name}, end=" ")
-    print("stale hit p99", fault["waiting_lookups"]["stale_hit_p99_ms"])
+    print(fault["type"], {name: value for name, value in fault.items() if "gap" in name})

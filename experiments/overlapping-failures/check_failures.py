@@ -45,7 +45,7 @@ def list_zone_events() -> list[Event]:
     ]
 
 
-def list_upgrade_events(build: Path, step_s: float, has_faults: bool) -> list[Event]:
+def list_upgrade_events(build: Path, step_s: float, has_faults: bool, node_count: int) -> list[Event]:
     events: list[Event] = [
         {"at_s": 2, "type": "restart_nodes", "build": str(build)},
         {"at_s": step_s, "type": "restart_nodes"},
@@ -54,10 +54,14 @@ def list_upgrade_events(build: Path, step_s: float, has_faults: bool) -> list[Ev
     if has_faults:
         events += [
             create_fault(0.25 * step_s, "pause_node", "leader", 3),
+            {"at_s": 1.2 * step_s, "type": "partition", "targets": [2], "duration_s": 3},
+            {"at_s": 2.3 * step_s, "type": "cut_link", "targets": ["leader", 1], "duration_s": 8},
+        ]
+    # With three nodes, a crash beside a restart waits for an operator.
+    if has_faults and node_count > 3:
+        events += [
             create_fault(0.5 * step_s, "kill_node", 0, 2),
-            {"at_s": 1.2 * step_s, "type": "partition", "targets": [4], "duration_s": 3},
             create_fault(1.6 * step_s, "wipe_node", 0, 1),
-            {"at_s": 2.3 * step_s, "type": "cut_link", "targets": ["leader", 5], "duration_s": 8},
             create_fault(2.5 * step_s, "kill_node", "leader", 2),
         ]
     return events
@@ -75,6 +79,7 @@ def print_report(report: dict[str, Any]) -> None:
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("scenario", choices=["zone", "upgrade", "upgrade-with-faults"])
+parser.add_argument("--nodes", type=int, default=6, help="the nodes, in three zones")
 parser.add_argument("--size", type=float, default=1, help="the fraction of the graph and of the workers")
 parser.add_argument("--traffic", type=float, default=1, help="the fraction of 60,000 lookups/s")
 parser.add_argument("--step", type=float, default=40, help="the seconds for one restart of all nodes")
@@ -87,7 +92,7 @@ for family in workload["evidence"][1:] + workload["facts"]:
 workload["workers"]["processes"] = max(2, round(workload["workers"]["processes"] * options.size))
 for traffic in workload["lookups"]:
     traffic["rate_per_s"] *= options.traffic
-workload["cluster"] = {"nodes": 6, "replicas": 3, "zones": 3}
+workload["cluster"] = {"nodes": options.nodes, "replicas": 3, "zones": 3}
 
 with tempfile.TemporaryDirectory() as directory:
     if options.scenario == "zone":
@@ -97,7 +102,9 @@ with tempfile.TemporaryDirectory() as directory:
         if not next_build.exists():
             build_next_release(next_build)
         workload["duration_s"] = 3 * options.step
-        workload["events"] = list_upgrade_events(next_build.resolve(), options.step, options.scenario != "upgrade")
+        workload["events"] = list_upgrade_events(
+            next_build.resolve(), options.step, options.scenario != "upgrade", options.nodes
+        )
     workload["events"].append({"at_s": 4, "every_s": 15, "type": "storm", "evidence": "fx_rate", "indexes": [0]})
     workload_file, report_file = Path(directory, "workload.json"), Path(directory, "report.json")
     workload_file.write_text(json.dumps(workload))

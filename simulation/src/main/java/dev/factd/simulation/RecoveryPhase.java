@@ -211,12 +211,16 @@ final class RecoveryPhase {
         checker.getExpectedState(), () -> checker.listKeysWithoutNotice(subscribedNanos));
   }
 
-  /** Only the epoch of a shard interrupts subscriptions. */
+  /**
+   * Only the epoch of a shard interrupts subscriptions. A shard that splits off during this phase
+   * may still import those of its parent afterwards.
+   */
   private boolean hasShardEpoch() {
     return consensus.getReplicas().stream()
         .anyMatch(
             replica ->
                 replica.getGroupId() != SimulatedConsensus.ROOT_GROUP_ID
+                    && LeaderDirectory.getShard(replica.getGroupId()) < shardCount
                     && replica.getLastPosition().term() >= commandClockMicros);
   }
 

@@ -44,11 +44,14 @@ final class RollingUpgrade {
     scheduleStep();
   }
 
-  void waitUntilDone(Convergence convergence) {
+  void waitUntilFinalized() {
     mayGoBack = false;
     CLUSTER_CONVERGES.checkProgress(
         scheduler.runUntil(() -> isDone, 120 * SECOND), () -> "the upgrade is not finalized");
     cluster.installBuildEverywhere(NEW_LEVEL);
+  }
+
+  void waitUntilNodesAreReady(Convergence convergence) {
     convergence.waitUntilReady();
     convergence.waitUntilEmpty(
         CLUSTER_CONVERGES,

@@ -39,6 +39,27 @@ class SnapshotTest {
     }
   }
 
+  /** The placement asks again and again to return the leadership to a preferred replica. */
+  @Test
+  void leaderKeepsItsTermWhileTheTargetOfATransferDownloadsASnapshot() {
+    TestGroup group = startWithCompactedLeader();
+    TestReplica follower = group.getReplica(2);
+    follower.isDiskPaused = true;
+    group.runFor(200);
+    assertThat(follower.pendingReads).as("the download").hasSize(1);
+    long term = group.getCore(0).getTerm();
+
+    for (int second = 0; second < 40; second++) {
+      group.getCore(0).transferLeadership(List.of(2));
+      assertThat(group.getReplica(0).propose(10)).isTrue();
+      group.runFor(1_000);
+    }
+
+    assertThat(group.getCore(0).getTerm()).isEqualTo(term);
+    assertThat(group.getCore(0).getCommitIndex())
+        .isEqualTo(group.getCore(0).getLastPosition().index());
+  }
+
   @Test
   void lateDownloadKeepsTheEntriesThatFollowIt() {
     TestGroup group = startWithCompactedLeader();

@@ -12,6 +12,7 @@ import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -223,7 +224,13 @@ public final class FaultInjector {
   }
 
   private boolean haveOtherRootVotersCaughtUp(int nodeId) {
-    List<Integer> voters = consensus.getCommittedMembers(SimulatedConsensus.ROOT_GROUP_ID).voters();
+    Set<Integer> voters =
+        new TreeSet<>(consensus.getCommittedMembers(SimulatedConsensus.ROOT_GROUP_ID).voters());
+    // The rejoin rule counts the voters of the newest log, although that may be uncommitted.
+    consensus.getReplicas().stream()
+        .filter(replica -> replica.getGroupId() == SimulatedConsensus.ROOT_GROUP_ID)
+        .max(Comparator.comparing(Replica::getLastPosition))
+        .ifPresent(newest -> voters.addAll(newest.getMembership().listAllVoters()));
     return voters.size() > 1
         && voters.stream()
             .filter(id -> id != nodeId)

@@ -1,0 +1,45 @@
+# Zone loss, upgrades and the remaining waits
+
+## Recorded runs
+
+`experiments/overlapping-failures/check_failures.py` runs the benchmark with a storm every 15 s and 200 writes a second, and checks every operation against P1 to P6.
+All processes shared 5 cores of an overloaded machine, which they saturated. **That is a tenth of the peak traffic**, so the gaps say little about a real cluster. Each row is one run.
+
+| Scenario | Nodes | Lookups/s | Operations | Violations | Refused lookups |
+| --- | --- | --- | --- | --- | --- |
+| A zone is down for 45 s, and a node restarts after 15 s. The root leader restarts after the zone's return. | 6 | 15,000, far above capacity | 2,334,158 | 0 | 48% |
+| The same, after the fix below | 6 | 6,000 | 1,736,261 | 0 | 7% |
+| An upgrade with a paused leader, a partition, a cut link, two kills and a lost disk | 6 | 6,000 | 4,333,097 | 0 | 0.1% |
+| An upgrade and its rollback, with a paused leader, a partition and a cut link | 3 | 6,000 | 2,723,234 | 0 | None |
+
+The second build had the next feature level and wire version. Both upgrades went forward, back and forward again, and were finalized, but the later steps followed the end of the traffic.
+The longest gaps of the last run, 3 s, were a pause and a partition beside a restarting node. I did not attribute the refusals of the second and third run to single faults.
+
+In the first run, half of the shards stayed down until the zone returned, because it had not been demoted after 15 s. Each barrier timeout restarted the 7 s of the failure detector, and the overload caused
+such timeouts. They now only pause it. The simulation has that history; the runs do not isolate the fix, because their loads differ.
+
+## Waits
+
+| Wait | Result |
+| --- | --- |
+| Both layout files of a root voter are damaged | Removed. The node counted as a new directory, which may hide a recovery. But an intact root log shows every recovery that the node knew of, so such a node takes any member's layout. |
+| The voters stop before they have saved a removal | Removed. The node now leaves the root group's configuration first, so the voters' logs no longer name it when it exits. |
+| A restart within 7 s of another node's failure | Stays. The failed node and the restarted one may have committed without the third, and the restarted disk may be old. |
+| All root voters restart beside a demoted node | Stays. That node may have continued the cluster with `--force-members`. |
+
+A removed node's log therefore never shows its removal. If it also loses both layout files, it equals a removed node on an old copy, which does harm only beside a second old disk.
+Both changes rest on this argument and on the simulation; the Spin model has no layout.
+
+A demotion is now one joint configuration. The previous Raft allowed no outgoing voter to be a learner, so the node was briefly no member, and the controller needed a rule that added it without a barrier.
+
+## Commits that wait for every in-sync replica
+
+`experiments/in-sync-commits/changes.patch` makes a shard commit only what all its voters have, apart from those that are down or behind. That is a lower bound of the cost.
+To end the waits safely, the root group would also have to record each exclusion before the next commit, and the root group itself would still wait.
+
+## Regression scripts whose set-up no longer works
+
+| Scenario | Cause | Test |
+| --- | --- | --- |
+| All replicas of a shard are wiped; a recovery loses a split | The set-up needs three root voters among five nodes, and the default is now five. | `RecoveryTest.shardWhoseReplicasAreAllEmpty*`, `lostSplitWaitsForTheOperator*` |
+| The preferred leader downloads a snapshot | No download starts. The script's 1.2 MB fit the send window of 9 MiB, so the stalled follower probably gets every entry. | `SnapshotTest.leaderKeepsItsTermWhileTheTargetOfATransferDownloadsASnapshot` |
