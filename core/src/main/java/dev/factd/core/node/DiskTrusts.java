@@ -24,6 +24,9 @@ final class DiskTrusts {
 
   private static final long ANNOUNCEMENT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A clock that is further behind the last epoch is wrong, and must not block a recovery. */
+  private static final long MAX_CLOCK_WAIT_MICROS = TimeUnit.MINUTES.toMicros(1);
+
   private final Member member;
   private final long startNanos;
   private DiskTrust trust = DiskTrust.getDefaultInstance();
@@ -56,19 +59,32 @@ final class DiskTrusts {
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
           "no group waits for a node that is down, so no disk needs to be trusted");
     }
-    long clockMicros = TimeUnit.MILLISECONDS.toMicros(member.loop.getWallClockMillis());
     List<Integer> trustedIds = nodeIds.stream().filter(liveIds::contains).toList();
-    DiskTrust.Builder next =
-        DiskTrust.newBuilder()
-            .setTerm(
-                RecoveryEpoch.chooseTerm(
-                    clockMicros, trust.getTerm(), member.getEvidence().getRevision()));
+    DiskTrust.Builder next = DiskTrust.newBuilder().setTerm(chooseTerm());
     trustedIds.forEach(id -> next.addIncarnations(getIncarnation(id)));
     acceptTrust(next.build());
     return TrustDisksResponse.newBuilder()
         .addAllTrustedNodes(trustedIds)
         .addAllMissingNodes(missingIds)
         .build();
+  }
+
+  /**
+   * Each term is at least a second above the last. A restore takes its first version from the
+   * clock, so quick repetitions must not put the epoch ahead of that.
+   */
+  private long chooseTerm() {
+    long clockMicros = TimeUnit.MILLISECONDS.toMicros(member.loop.getWallClockMillis());
+    long term =
+        RecoveryEpoch.chooseTerm(clockMicros, trust.getTerm(), member.getEvidence().getRevision());
+    if (term > clockMicros && term - clockMicros < MAX_CLOCK_WAIT_MICROS) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_UNAVAILABLE,
+          "a recovery has just begun; repeat the request in "
+              + Math.ceilDiv(term - clockMicros, TimeUnit.SECONDS.toMicros(1))
+              + " s if a group still waits");
+    }
+    return term;
   }
 
   void fillHeartbeat(Heartbeat.Builder heartbeat) {

@@ -70,6 +70,25 @@ class TrustDisksTest {
     }
   }
 
+  /** A restore that follows takes its first version from the clock. */
+  @SeededTest
+  void repeatedRequestsStartNoEpochAheadOfTheClock(long seed) {
+    TestCluster context = TestCluster.startReadyNodes(seed, NODE_COUNT, SHARD_COUNT);
+    int nodeId = restartAllNodesBut(context, findLostId(context, false)).getFirst();
+    context.runFor(10_000);
+
+    trustDisks(context, nodeId);
+    for (int count = 0; count < 20; count++) {
+      var _ = context.getApi(nodeId).trustDisks(TrustDisksRequest.getDefaultInstance());
+      context.runFor(10);
+    }
+    context.runFor(5_000);
+
+    assertThat(context.cluster.getNode(nodeId).getApi().getRecoveryEpoch())
+        .isPositive()
+        .isLessThan(context.cluster.getConsensus().beginLossOfEntries());
+  }
+
   /** The shard loses a definition, which a fact of another shard has read. */
   @SeededTest
   void dependentOfALostFactIsNotValid(long seed) {
