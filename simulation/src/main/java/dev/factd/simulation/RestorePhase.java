@@ -161,7 +161,6 @@ final class RestorePhase {
   private void restoreBackup(Backup backup) {
     workload.stopSubscribers();
     load.crashAllNodes();
-    waitUntilClockPassesEpoch();
     long baseVersion = cluster.getConsensus().beginLossOfEntries();
     scheduler.trace(() -> "restore with the base version " + baseVersion);
     RECOVERY_REUSES_NO_NUMBER.check(
@@ -176,20 +175,6 @@ final class RestorePhase {
     for (int nodeId : cluster.getMemberIds()) {
       scheduler.runFor(scheduler.drawLogUniform(MILLISECOND, 500 * MILLISECOND));
       cluster.startNode(nodeId);
-    }
-  }
-
-  /**
-   * Each trust-disks command and each replica that obeys it may put the epoch a second further
-   * ahead of the clock. Without {@code --min-base-version}, a restore requires a clock that has
-   * passed it.
-   */
-  private void waitUntilClockPassesEpoch() {
-    long leadMicros =
-        cluster.getHistory().getKnownRevision() - cluster.getConsensus().beginLossOfEntries();
-    if (leadMicros >= 0) {
-      // The terms of shards may be ahead of the root group's.
-      scheduler.runFor(leadMicros * Scheduler.MICROSECOND + cluster.getNodes().size() * SECOND);
     }
   }
 
