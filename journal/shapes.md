@@ -66,3 +66,4 @@ The last did not reduce the waits, so lookups do not cause them. The third row d
 2. A wait costs a request, a subscription, a re-encoded record and an update, as objects on two leaders. A reader with a local replica of the input needs only a wake-up.
 3. A change of five facts beside `revalue` takes 220 to 530 ms, against a limit of 63. Each of its two levels queues for a barrier and a log entry behind the storm's results.
 4. Under churn on separate machines, writes were held for the full 8 s, and an unrelated storm took 8.8 times its floor ([scale runs](scale-runs.md)). That is not diagnosed.
+5. The policy itself misses the limits for churn. In virtual time, `fulwood-small.json --scale 0.05` has a longest stale time of 14.8 s, and the storm beside it takes 2.9 times its floor, with no idle slot.
