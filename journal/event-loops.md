@@ -61,6 +61,21 @@ a second. Nearly all of the rest is the two ticks that each leader runs every 10
 0.53-0.59 to 0.29-0.35 cores, with 32 threads. Its shard thread fell from 0.33 to 0.06. **The target of 0.1 is missed:** the node thread takes 0.16, because every 100 ms it visits each replica for the heartbeat, the memory
 report and the moves, and `peer-io` takes 0.06 for one Raft heartbeat a second for each group and follower.
 
+## Trade-offs
+
+A tenth of `fulwood-small.json` for 14 s, with storms at 1 and 8 s. The five variants ran once, at the same time, on separate cores of one machine with 32 vCPUs and one disk. None had a violation.
+**The times rank nothing.** A variant had 6 cores for three nodes, their clients and all their JIT compilers, so even the baseline is slow. The variant with 2 cores for each node had 8.
+
+| Variant | Lookup p50; p99, ms | Write p50, ms | Second storm over its floor | Its stale-hit p99, ms |
+| --- | --- | --- | --- | --- |
+| Baseline | 36; 262 | 54 | 1.49 | 619 |
+| Syncs delayed by 3 ms | 48; 315 | 67 | 1.61 | 1,079 |
+| TLS | 22; 159 | 31 | 1.43 | 557 |
+| Each node on 2 cores of its own | 5.3; 80 | 12 | 1.39 | 465 |
+| The root leader killed in the second storm | 45; 212 | 74 | 1.73 | 1,223 |
+
+The kill caused gaps of 149 ms for lookups, 764 ms for writes and 802 ms for commits. [raft-host.md](raft-host.md) has the last gaps on an unsaturated machine.
+
 ## Wrong guesses
 
 - The balancer first compared measured loads. Six busy shards then settled as 3, 2 and 1 on three threads, because every saturated thread measures 100%. It now
@@ -76,3 +91,7 @@ report and the moves, and `peer-io` takes 0.06 for one Raft heartbeat a second f
 4. A level of an idle chain takes about 14 wake-ups with cold caches. Only a lease before its input has committed can shorten that. Selectors round timers up to 1 ms, which now matters only under load. Native epoll was not measured.
 5. The loss of large packets is detected only on the bulk lane, so a group link must time out first. Test that with Raft entries on the links.
 6. Nodes stop at a feature level that they lack, and connect across a range of wire versions. `factd upgrade finalize` raises the level.
+7. The stale-hit p99 is 50 to 66 ms in virtual time, with the fleet's workers, and 190 to 480 ms on real processes. So its cause is probably CPU time, and not the order of repairs. In the first second of the first storm the
+   JIT compilers of three nodes took 4.6 cores. Later storms are slow too, and that was not traced.
+8. An idle node with 1,024 replicas took 0.21 cores in one profiled run. Its node thread has half, of which `MemoryReporter.createReport` is a quarter and the three calls of `getLeadership` for each replica a seventh.
+   `LeadershipChecks` also visits every group in each round, with or without waiters.

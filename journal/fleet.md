@@ -66,7 +66,7 @@ Both were timed together, on the quiet machine and the Raft core, with `--durati
 | CPU time of the clients, s | 252, 271, 267 | 212, 235, 235 |
 | Second storm over its floor | 2.39, 2.42, 2.32 | 2.62, 2.36, 2.01 |
 
-Not built: writing from the caller's thread. It would save one of a lookup's two switches, but gRPC and the SDK's state belong to the I/O thread, and callbacks would run under the caller's locks.
+A later change, below, sends from the caller's thread.
 
 ## One hot tag
 
@@ -78,9 +78,55 @@ Not built: writing from the caller's thread. It would save one of a lookup's two
 | Second | 3.89, 2.17, 2.12 | 1.84, 1.42, 1.46 |
 | Third | 4.19, 1.83, 1.84 | 1.43, 1.29, 1.34 |
 
+## Sending from the caller's thread
+
+A single lookup woke the I/O thread twice, and each wake-up ran through gRPC and Netty with cold caches. Netty's selector also signals a running loop, and repeats each signal. Two changes were timed only together:
+
+- `IoLoop` lets a caller borrow an idle loop. It runs only its own send and Netty's flush, and callbacks stay on the I/O thread. The keys of a burst still go through that thread, which batches them.
+- `SelectorHandler` signals only a blocked selector. The node's loops use it too.
+
+A borrower that sets a timer must wake the I/O thread after all. So a client with a lookup at least every 25 ms keeps its tick scheduled, and notices a silent node up to 20 ms later than before.
+
+20 clients with 3,000 lookups a second and no writes, on 4 cores of a loaded machine, three alternating runs. The old build was 90 minutes older in other respects too, but not in its lookup pipeline.
+
+| The load generator, for each lookup | Before | After |
+| --- | --- | --- |
+| Context switches | 2.8, 2.9, 2.8 | 2.0, 1.9, 2.1 |
+| Write calls | 2.9, 2.9, 2.9 | 1.1, 1.1, 1.4 |
+| CPU time, µs | 143, 157, 177 | 110, 153, 120 |
+| Lookup p50, ms | 0.62, 0.83, 0.96 | 0.60, 1.12, **28** |
+
+The last run's JVMs were still compiling at its end, so it probably lacked CPU time. That was not confirmed.
+
+`fulwood-fleet.json` for 14 s with storms at 1 and 10 s, on 32 vCPUs, three alternating runs with the same benchmark. The host withheld 474, 115 and 41 s from the old runs, and 128, 25 and 99 s from the new ones.
+
+| | Before | After |
+| --- | --- | --- |
+| Lookup p50, ms | 211, 80, 73 | 62, 56, 71 |
+| Lookup p99, ms | 777, 616, 436 | 418, 312, 377 |
+| Second storm over its floor | 3.99, 2.13, 1.96 | 2.14, 1.96, 2.17 |
+| CPU time of the workers, s | 726, 618, 603 | 601, 588, 585 |
+| CPU time of the clients, s | 139, 134, 134 | 134, 132, 131 |
+
+**The machine is still saturated, and the storms are no shorter.** The thread counters of those runs show why a cheaper send is not enough:
+
+- A congested client's I/O thread still switches about four times for each write. That is probably `Pipeline`'s tick of 2 ms and the hold timer, which both run while responses are late. These threads take 4 to 6 cores.
+- The servers' `worker-io` threads take more CPU time than the shards, and write 20,000 to 40,000 times a second. Leaders that lack CPU time probably have no backlog, and then give single leases to all workers.
+
+## Smaller changes
+
+| Change | Result |
+| --- | --- |
+| A worker's flushes follow the [pacing rule](pacing.md). | Not timed alone. |
+| Above seven nodes, a worker probes each idle stream less often, about 10 in all each second. | At 30 nodes that is computed to be a fifth of the probes, and a failed route is noticed 2.4 s later. Not measured. |
+| `withZone` | A preference in the order of the nodes. Python has none. |
+| A worker keeps its turn until a batch is 50% or 75% of its leases, instead of 25% | 0.392 and 0.384 worker messages for each commit instead of 0.404, in virtual time with 160 workers. Not adopted. |
+
+The modelled worker used to flush every 20 ms, as the SDK once did. The counts under "Worker affinity" include that.
+
 ## Remaining
 
-1. The targets are missed by far on one machine, where the fleet takes two thirds of the CPU time. Only separate machines can show what the servers alone do.
-2. Give homes to loops instead of shards, once shards are small.
-3. A client still connects to every node, and ignores zones.
+1. Let the tick of a congested client follow its round trip, as its hold does.
+2. Keep a worker's home while its leader is short of CPU time, and give homes to nodes instead of shards.
+3. A client sends lookups to few nodes, but still connects to all, and so does a worker.
 4. The first storm of a hot tag, and a run with 1,000 workers and 2,000 clients.

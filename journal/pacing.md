@@ -13,6 +13,7 @@ wake-up with cold caches costs 50 to 100 µs, and a send 15 to 70 µs, so the nu
 | --- | --- | --- |
 | A shard's log entries | 40 ms | 4 ms if a lookup or a repair waits, otherwise 20 ms |
 | A worker's leases, unless a lookup waits | 10 ms | 2 ms |
+| A Java worker's results, unless a lookup waits | 10 ms | 2 ms |
 | A subscriber's notices | 20 ms | 5 ms |
 | Barrier rounds that only commits need | 1.5 ms | 1.5 ms. Any lookup's round serves them earlier. |
 | Polls of a `shard` or `worker-io` thread | 1 ms | 1 ms. A forwarded lookup ends the sleep. |
