@@ -99,10 +99,22 @@ Remote inputs took about 22%, applying definitions and first commits 15%, barrie
 
 | Change | Its own effect |
 | --- | --- |
-| A shard near `snapshot-log-bytes` takes a snapshot after up to three times as much log. | SNAPSHOT_GAIN |
+| A shard near `snapshot-log-bytes` takes a snapshot after up to three times as much log. | None in the first storm of all facts: 6 to 7 CPU seconds for both builds, and 12 in a disturbed run. The one run with two such storms took 6 s for both, where an earlier run of the old build took 12. |
 | Records are read without short-lived readers, and an entry is prefetched 64 records at a time. | 3.8 to 4.1 GB were allocated in a small peak phase, against 4.2 to 4.5, in three alternating runs. The shard threads' time did not change. |
 | `InputCopies` holds pages of bytes, not objects. | None that a load in virtual time could show: 39.8 to 43.9 CPU seconds against 41.4 to 44.2, in three alternating runs. On six servers the objects had taken 4% of the time, and the collector 8%. That was not measured again. |
 | The load runs up to 200,000 stale facts ahead in a shard, not 40,000. | Not measured. |
+
+Three alternating runs with `--peak-phase 6s --warmup 0s` on 32 vCPUs, each stopped before its check. The later build also has other work on the engine and the loops.
+The host withheld 2 cores from the first run. Only the second run of the later build was fast enough for a second storm, which meets compiled code, so the two hardly differ.
+
+| | 970b8d8b | 494e3b7b | Target |
+| --- | --- | --- | --- |
+| Commits/s, thousands | 311, 387, 383 | 377, 422, 382 | 850 |
+| Commits per server CPU second, thousands | 19.5, 24.6, 23.8 | 24.8, 30.4, 24.7 | 60 |
+| The young collector's CPU seconds for each storm | 7, 5, 6 | 2, 2, 2 | |
+
+With 18 shards, one run gave 421,000 commits a second on 19.6 cores instead of 13.9. No thread was saturated, and the collector took 16% of the time instead of 3%. The cause is unknown.
+In one run of `wide-pool.json`, the storms took 1,426, 1,068 and 1,012 ms, against a target of 700.
 
 These were tried and removed:
 
