@@ -96,9 +96,15 @@ That costs every version check a test of that pointer. It was not built.
 A restart loads the root snapshot on one thread, and then replays the log on the root's thread. In a restart of 25 s with 17 million records, the replay took 15 s. A group took a snapshot only when its
 log was as large as its last one, and a write replays several times as slowly as a record loads. The root group now takes one after an eighth of that, and reads it without a lock, which had taken 19%.
 
-The gain of these two changes alone is not established yet.
+| 6 million records and then 3 million writes, three alternating runs on a busy machine | Before | After |
+| --- | --- | --- |
+| Restart, s | 17.1, 21.9, 20.8 | 10.2, 18.5, 12.8 |
+| CPU time for a single write, µs | 8.2, 9.0, 8.7 | 10.4, 10.8, 9.2 |
 
-The price is more snapshots: with 40 million records and 100,000 writes a second, one about every minute. During a bulk load they run without a pause, so the log still grows by two snapshots' time.
+With 17 million records and a restart directly after the bulk load, two such pairs, beside other work, showed no gain: 19 and 33 s before, 27 and 30 s after. A second restart 25 s later still took 27 s,
+which is unexplained.
+
+The price is more snapshots, at 1.2 to 1.8 µs of a background thread for each write. With 40 million records and 100,000 writes a second, one is due about every minute. During a bulk load they run without a pause, so the log still grows by two snapshots' time.
 On virtual machines with 40 million records, the load took 22 s, of which 46% were page faults, and the replay with the catch-up 40 s.
 Not built: a snapshot in partitions that several threads load, and a replay that skips the rows which a later entry replaces.
 
