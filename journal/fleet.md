@@ -124,9 +124,14 @@ The last run's JVMs were still compiling at its end, so it probably lacked CPU t
 
 The modelled worker used to flush every 20 ms, as the SDK once did. The counts under "Worker affinity" include that.
 
+## 1,000 workers and 2,000 clients
+
+One run had a fifth of the fleet's facts and lookups, on one machine with 32 vCPUs, whose host withheld 205 s of CPU time. Nothing was refused and no answer was wrong, but the machine was saturated: the median lookup took 7.6 s, and
+the storms 9 and 14 s. The workers used 572 s of CPU time, the clients 270, and the servers 255. That was before the SDK sent from the calling thread.
+
 ## Remaining
 
 1. Let the tick of a congested client follow its round trip, as its hold does.
 2. Keep a worker's home while its leader is short of CPU time, and give homes to nodes instead of shards.
 3. A client sends lookups to few nodes, but still connects to all, and so does a worker.
-4. The first storm of a hot tag, and a run with 1,000 workers and 2,000 clients.
+4. The first storm of a hot tag, and 1,000 workers and 2,000 clients on separate machines.

@@ -61,3 +61,7 @@ notices only 249,000 to 264,000.
 
 The next guesses were all wrong. Another collector, a bounded queue, smaller transactions, larger batches and socket buffers, and no compression each gave 256,000 to 273,000. A count of the
 transactions showed why: each had 3,000 notices instead of 80,000, so the sink was waiting. The nodes sent [one batch for each acknowledgement](notice-delivery.md#a-backlog-was-sent-at-the-rate-of-acknowledgements).
+
+With that fixed, three sinks in turn drained 3 million notices each at 274,000, 604,000 and 696,000 a second, in 37 transactions. That was a variant of the benchmark with 500,000 rows and one topic for each sink,
+and it did not alternate with the old build. The slow sink spent 4.5 of its 10.7 s in collections, and the others 1.2 s. The host withheld 41 s of CPU time during the three, which may be the cause.
+Next: bound `NoticeFeed`'s queue, which now holds every shard's whole window as parsed objects.

@@ -55,6 +55,9 @@ takes under 10,000. Of 95 seeds with a large graph, the slowest ends its three r
 | Waiting lookups that timed out | 0 | 0 | 0 |
 | Lookup p99 | | 88 ms | 45 ms |
 
+A second run, with the growing steps, had 0 violations, 0.29% and 0.24% of lookups not VALID, and no waiting lookup that timed out. It took 2.38 and 1.79 times the floor, but the host withheld 1,380 s of CPU time
+from it, so the duration still rests on the first run.
+
 ## Limits
 
 - A commit of release 0.5.0 or earlier names no bucket, so all such facts of a function go stale at its first step.
