@@ -5,14 +5,16 @@ A model that wrote none of them tested each change on real processes soon after 
 
 | What | How | Result |
 | --- | --- | --- |
-| P1 to P6 | 16 black-box histories on 3 to 7 nodes: 159 faults, 776,862 lookups, 44,172 writes, 78,700 commits. 2 runs of `factd verify`. | No violation |
-| Retries and atomic writes | 17 runs of `writes`: 645,417 writes, 318,012 retries of old ones, 3,727 atomic writes of up to 40,000 keys | Each retry got its first response. No read had part of a write. |
-| The filter of changed keys | In those runs, 5,228 writes to a key that a run had just read for the first time | Every dependent was repaired without a lookup. |
-| The evidence table | 2 runs of `records`, with over a million changes and 360,000 records each | Exact after every fault |
-| The engine | 18 runs of `model`, 358 rounds, on 3 and 5 nodes; one with heaps of 200 MB | Exact |
-| Waits | 11 passing runs of `waits`, 305 rounds | See below for the failing runs. |
-| Upgrades | 6 runs on the directories and backups of three nodes of 0.3.0, 0.4.0 and 0.5.0, with their Java workers | Every value and version was kept. |
-| The connectors | 2 runs of `kafka`, with deleted subscriptions, and 2 of `postgres` after its fix | In order, exact, and no part of a transaction |
+| P1 to P6 | 18 black-box histories on 3 to 7 nodes: 178 faults, 883,117 lookups, 50,024 writes, 90,165 commits. 2 runs of `factd verify`. | No violation |
+| Retries and atomic writes | 18 runs of `writes`: 679,971 writes, 332,548 retries of old ones, 3,972 atomic writes of up to 40,000 keys | Each retry got its first response. No read had part of a write. |
+| The filter of changed keys | In those runs, 5,601 writes to a key that a run had just read for the first time | Every dependent was repaired without a lookup. |
+| The evidence table | 3 runs of `records`, with at least 790,000 changes and 330,000 records each | Exact after every fault |
+| The engine | 20 runs of `model`, 398 rounds, on 3 and 5 nodes; one with heaps of 200 MB | Exact |
+| Waits | 12 passing runs of `waits`, 325 rounds | See below for the failing runs. |
+| Upgrades | 9 runs on the directories and backups of three nodes of 0.3.0, 0.4.0 and 0.5.0, with their Java workers | Every value and version was kept. |
+| The connectors | 3 runs of `kafka`, with deleted subscriptions, and 3 of `postgres` after its fix | In order, exact, and no part of a transaction |
+
+Most runs were on intermediate builds. The last round, on `8632a7c0`, had two histories, every scenario, all three upgrades and a run of `node trust-disks` on old disks.
 
 ## What failed
 
@@ -32,6 +34,14 @@ The earlier exact model had checked no wait after a first definition. With chain
   That cause was inferred, not traced. The scenario now requires each reader in the listing of dependents, and has not failed since.
 - The black-box seed that had timed out beside another test suite passed every repetition.
 
+## Changes of tests
+
+Every change of an existing test, oracle or checker since `4627add6` was read. One hid a bug: a simulated restore waited until the clock had passed a recovery's epoch, after six seeds had applied a retry twice.
+It was reverted, and the product was fixed. Two checks of the new upgrade and `trust-disks` seeds became looser after a failure, and still are:
+
+- The wait for readiness after an upgrade starts only when the rollouts have ended (seed 3026000).
+- `RecoveryPhase.hasShardEpoch` ignores every shard that splits off during the phase, although its reason covers only an unfinished import (seed 711264).
+
 ## Not tested
 
-Zones, TLS under faults, a rolling upgrade, the recovery flags, the Java publisher on a slow link, and the Python SDK of 0.5.0. No graph had more than 40,000 facts.
+Zones, TLS under faults, a rolling upgrade, `--force-members`, the Java publisher on a slow link, and the Python SDK of 0.5.0. No graph had more than 40,000 facts.
