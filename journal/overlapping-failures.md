@@ -37,6 +37,17 @@ A demotion is now one joint configuration. The previous Raft allowed no outgoing
 `experiments/in-sync-commits/changes.patch` makes a shard commit only what all its voters have, apart from those that are down or behind. That is a lower bound of the cost.
 To end the waits safely, the root group would also have to record each exclusion before the next commit, and the root group itself would still wait.
 
+Two alternating runs on the same overloaded cores had no violation:
+
+| Measure, ms | Majority | Every in-sync replica |
+| --- | --- | --- |
+| Time from a write to its last notice: p50 | 47, 63 | 89, 274 |
+| The same: p99 | 439, 743 | 751, 1,151 |
+| Gap in commits when a node is slow | 62, 85 | 134, 159 |
+| The same when one is killed | 224, 193 | 335, 261 |
+
+Every figure is worse, so commits keep their majority.
+
 ## Regression scripts whose set-up no longer works
 
 | Scenario | Cause | Test |

@@ -80,16 +80,18 @@ Of 26,000 further seeds, on b86341c9 and shortly after, one stalled in a listing
 
 ## One build
 
-The gate's 100,000 seeds on one commit have not run: the idle time of a shared machine allowed 40,000, from 3,000,000. The build was e883581c before its rebase over 28e09e4d.
-It has rolling upgrades and `factd node trust-disks` among its faults. Eight seeds failed, and each passes on that build with only its fix.
+The gate's 100,000 seeds on one commit have not run: the idle time of a shared machine allowed about 45,000, from 3,000,000. The build was e883581c before its rebase over 28e09e4d.
+It has rolling upgrades and `factd node trust-disks` among its faults. Eleven seeds failed. A build of the next hour passed 11,000 of 11,000, from 4,000,000.
 
 | Seeds | Cause | Fix |
 | --- | --- | --- |
-| Six, such as 3038239 | Each repeated `trust-disks` and each replica that adopts its term adds 1 s to the epoch, which was up to 9 s ahead of the clock. A restore in that time took a lower base version, and applied a retry twice. | The simulation waits for the clock. **The product keeps this limit**, which [backup.md](../docs/backup.md#the-base-version) states. |
+| Six, such as 3038239 | Each repeated `trust-disks` added 1 s to the epoch, which was up to 9 s ahead of the clock. A restore in that time took a lower base version, and applied a retry twice. | A node refuses the command while its term would be ahead of the clock. All six then pass. |
 | 3035196 | A wiped node rightly waited for an operator beside an uncommitted change of voters. The simulated operator looked only at the committed voters. | It also looks at the newest log. |
-| 3026000 | A demoted voter was not promoted for 90 s, while a rollout saturated links of 200 kB/s. It is ready once the rollout has ended. Its node also counted as silent every 20 s, for an unknown reason. | The wait for readiness follows the rollouts. |
+| 3026000 | A demoted voter was not promoted for 90 s, while a rollout saturated links of 200 kB/s. It is ready once the rollout has ended. Its node also counted as silent every 20 s, for an unknown reason. | **None.** |
+| 3043708, 3045447 | The upgrade is not finalized, as in 3035196. | Not examined. |
+| 3045729 | With a small heap, two facts are not repaired. | Not examined. |
 
-Seed 711264 of a later build expected a refused subscription after an epoch of a shard that had not yet imported its facts. The oracle now ignores such a shard; that seed was not replayed.
+Seed 711264 of a later build expected a refused subscription after an epoch of a shard that had not yet imported its facts. That is a false alarm, by reading. Ignoring every shard that splits off in the phase would also hide real losses, so the oracle is unchanged, and such a seed still fails.
 
 ## Remaining
 

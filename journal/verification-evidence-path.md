@@ -37,10 +37,10 @@ The earlier exact model had checked no wait after a first definition. With chain
 ## Changes of tests
 
 Every change of an existing test, oracle or checker since `4627add6` was read. One hid a bug: a simulated restore waited until the clock had passed a recovery's epoch, after six seeds had applied a retry twice.
-It was reverted, and the product was fixed. Two checks of the new upgrade and `trust-disks` seeds became looser after a failure, and still are:
+It was reverted, and the product was fixed. Two checks of the new upgrade and `trust-disks` seeds became looser after a failure, and were restored too:
 
-- The wait for readiness after an upgrade starts only when the rollouts have ended (seed 3026000).
-- `RecoveryPhase.hasShardEpoch` ignores every shard that splits off during the phase, although its reason covers only an unfinished import (seed 711264).
+- The wait for readiness after an upgrade started only when the rollouts have ended (seed 3026000).
+- `RecoveryPhase.hasShardEpoch` ignored every shard that splits off during the phase, although its reason covers only an unfinished import (seed 711264).
 
 ## Not tested
 

@@ -72,7 +72,7 @@ final class ClusterChanges {
   /** Call after the load has stopped. */
   void waitUntilDone(Convergence convergence, List<String> evidenceKeys) {
     if (upgrade != null) {
-      upgrade.waitUntilFinalized();
+      upgrade.waitUntilDone(convergence);
     }
     if (hasExpiries) {
       GetRequest request = GetRequest.newBuilder().addAllKeys(evidenceKeys).build();
@@ -90,10 +90,6 @@ final class ClusterChanges {
           "rollouts do not end",
           rolloutTimeoutNanos,
           () -> findRunningRollouts(convergence));
-    }
-    // A slow rollout saturates the links, and a demoted voter is promoted only once it keeps up.
-    if (upgrade != null) {
-      upgrade.waitUntilNodesAreReady(convergence);
     }
   }
 

@@ -211,16 +211,12 @@ final class RecoveryPhase {
         checker.getExpectedState(), () -> checker.listKeysWithoutNotice(subscribedNanos));
   }
 
-  /**
-   * Only the epoch of a shard interrupts subscriptions. A shard that splits off during this phase
-   * may still import those of its parent afterwards.
-   */
+  /** Only the epoch of a shard interrupts subscriptions. */
   private boolean hasShardEpoch() {
     return consensus.getReplicas().stream()
         .anyMatch(
             replica ->
                 replica.getGroupId() != SimulatedConsensus.ROOT_GROUP_ID
-                    && LeaderDirectory.getShard(replica.getGroupId()) < shardCount
                     && replica.getLastPosition().term() >= commandClockMicros);
   }
 

@@ -44,14 +44,11 @@ final class RollingUpgrade {
     scheduleStep();
   }
 
-  void waitUntilFinalized() {
+  void waitUntilDone(Convergence convergence) {
     mayGoBack = false;
     CLUSTER_CONVERGES.checkProgress(
         scheduler.runUntil(() -> isDone, 120 * SECOND), () -> "the upgrade is not finalized");
     cluster.installBuildEverywhere(NEW_LEVEL);
-  }
-
-  void waitUntilNodesAreReady(Convergence convergence) {
     convergence.waitUntilReady();
     convergence.waitUntilEmpty(
         CLUSTER_CONVERGES,
