@@ -9,6 +9,9 @@
 3. **Can one root leader feed 24 servers with 100,000 writes a second, and survive a zone?** The limit is the machines' links and round trips, and 24 JVMs overload one machine.
    A small graph on 24 servers of 4 cores shows it. The leader then lacked CPU time, so a last run gives the five voters the 8 cores of the target.
 4. **What do the servers of `fulwood-fleet.json` achieve when its 600 clients do not share their cores?**
+5. **Does the full `fulwood-10x-live.json` run with every answer right, and where does its time go?** Its 1.23 billion replicas need about 480 GiB, and the target names 24 servers of 8 cores.
+   The clients get 136 cores, about four times those of the quarter. The same machines then answer two short questions: do peak commits grow linearly from 6 to 24 servers,
+   and does the fleet hold on 9 servers, and with 1,000 workers and 2,000 clients?
 
 ## Power loss
 
