@@ -172,7 +172,7 @@ public final class NoticeConsumer implements AutoCloseable {
         // A full queue keeps a working stream from reading its next response.
         .filter(
             stream ->
-                !stream.hasRoom()
+                !stream.hasCapacity()
                     || failedStreamCounts.getOrDefault(stream.getNode().getId(), 0)
                         <= MAX_FAILED_STREAM_COUNT)
         .map(stream -> stream.getNode().getId())
@@ -382,7 +382,7 @@ public final class NoticeConsumer implements AutoCloseable {
     }
 
     @Override
-    protected boolean hasRoom() {
+    protected boolean hasCapacity() {
       return queuedBytes.get() < maxQueuedBytes;
     }
 

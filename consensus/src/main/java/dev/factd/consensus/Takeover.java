@@ -8,9 +8,9 @@ package dev.factd.consensus;
  *
  * @param term the term that the pending grant is for, or 0. No further grant follows until a leader
  *     of this term or a later one has committed an entry.
- * @param settledTerm the term of that leader for the last grant that has ended, or 0
+ * @param stableTerm the term of that leader for the last grant that has ended, or 0
  */
-public record Takeover(long term, int survivorId, int partnerId, long settledTerm) {
+public record Takeover(long term, int survivorId, int partnerId, long stableTerm) {
   public static final Takeover NONE = new Takeover(0, 0, 0, 0);
 
   /**

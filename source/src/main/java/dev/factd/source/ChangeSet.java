@@ -67,7 +67,7 @@ final class ChangeSet {
     return changes.size() >= MAX_REQUEST_CHANGE_COUNT || byteCount >= MAX_REQUEST_BYTES;
   }
 
-  boolean hasRoomFor(ChangeSet other) {
+  boolean hasCapacityFor(ChangeSet other) {
     return changes.size() + other.changes.size() <= MAX_REQUEST_CHANGE_COUNT
         && byteCount + other.byteCount <= MAX_REQUEST_BYTES;
   }

@@ -94,7 +94,7 @@ final class TransactionBatcher {
       reload.finishReload(transaction, endLsn);
       reload = null;
     } else {
-      if (!pending.isEmpty() && !pending.hasRoomFor(transaction)) {
+      if (!pending.isEmpty() && !pending.hasCapacityFor(transaction)) {
         sendPending(FencedWriter.Mode.IMMEDIATE);
       }
       pending.addAll(transaction);

@@ -112,12 +112,12 @@ public abstract class NodeStream<Q, R extends Message> {
   }
 
   /** While this is false, flow control pauses the node. Then call {@link #resumeReading}. */
-  protected boolean hasRoom() {
+  protected boolean hasCapacity() {
     return true;
   }
 
   public final void resumeReading() {
-    if (withheldCount > 0 && hasRoom()) {
+    if (withheldCount > 0 && hasCapacity()) {
       call.request(withheldCount);
       withheldCount = 0;
     }

@@ -177,11 +177,11 @@ final class Election {
     return log.getLastPosition();
   }
 
-  /** Both rivals get the same order. */
-  private boolean hasPriorityOver(int rivalId, VoteRequest request) {
+  /** Both candidates get the same order. */
+  private boolean hasPriorityOver(int competingCandidateId, VoteRequest request) {
     int logOrder = state.log.getLastPosition().compareTo(request.lastEntry());
     return logOrder == 0
-        ? timer.computePriority(nodeId) > timer.computePriority(rivalId)
+        ? timer.computePriority(nodeId) > timer.computePriority(competingCandidateId)
         : logOrder > 0;
   }
 }

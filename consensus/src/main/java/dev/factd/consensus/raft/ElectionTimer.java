@@ -114,7 +114,7 @@ final class ElectionTimer {
     deadlineNanos = timers.getNanos() + addJitter(timers.getTimeoutNanos() + getBackoffNanos());
   }
 
-  /** The remaining voters get a short time to decide between this candidate and its rival. */
+  /** The remaining voters get a short time to decide between this candidate and its competitor. */
   void onSplitVote() {
     long delayNanos =
         timers.getTimeoutNanos() / 10 + timers.getRoundTripNanos() + getBackoffNanos();

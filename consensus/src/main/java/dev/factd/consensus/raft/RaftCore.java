@@ -281,7 +281,7 @@ public final class RaftCore {
     if (takeover.survivorId() == nodeId
         && otherId != NO_NODE
         && otherId != takeover.partnerId()
-        && getLastPosition().term() >= takeover.settledTerm()) {
+        && getLastPosition().term() >= takeover.stableTerm()) {
       state.saveTerm(takeover.term(), nodeId);
       // A learner that had the entry before the partner would make a restarted survivor ask only
       // the partner, which may lack committed entries.

@@ -614,8 +614,8 @@ public final class Rejoin {
   /** The failed voter has missed a takeover, and the survivor's disk may predate it. */
   private @Nullable Wait findTakeoverWait() {
     Set<Integer> nodeIds = new TreeSet<>();
-    boolean isSettledTermMissing = newestState.lastEntry().term() < takeover.settledTerm();
-    if (isSettledTermMissing) {
+    boolean isStableTermMissing = newestState.lastEntry().term() < takeover.stableTerm();
+    if (isStableTermMissing) {
       nodeIds.addAll(contacts);
     } else if (takeover.isPending()) {
       nodeIds.add(takeover.partnerId());
@@ -624,7 +624,7 @@ public final class Rejoin {
     if (!silentNodes.isEmpty()) {
       return new Wait(describeSilentNodes(silentNodes), silentNodes);
     }
-    return isSettledTermMissing ? new Wait(LOST_ENTRIES_DESCRIPTION, Set.of()) : null;
+    return isStableTermMissing ? new Wait(LOST_ENTRIES_DESCRIPTION, Set.of()) : null;
   }
 
   /**

@@ -36,12 +36,12 @@ final class TakeoverArbiter {
     Takeover record = group.takeover;
     if (record.isPending()) {
       group.takeover = leaderTerm >= record.term() ? new Takeover(0, 0, 0, leaderTerm) : record;
-    } else if (offer != null && offer.lastEntryTerm() >= record.settledTerm()) {
+    } else if (offer != null && offer.lastEntryTerm() >= record.stableTerm()) {
       layoutVoters.get().stream()
           .filter(id -> id != nodeId && id != offer.failedVoterId())
           .findFirst()
           .ifPresent(
-              id -> group.takeover = new Takeover(offer.term(), nodeId, id, record.settledTerm()));
+              id -> group.takeover = new Takeover(offer.term(), nodeId, id, record.stableTerm()));
     }
   }
 }

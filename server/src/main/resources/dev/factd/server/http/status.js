@@ -126,7 +126,7 @@ function showCharts(nodes) {
 function findLeadingShards(statuses) {
   const shards = statuses.flatMap((status) => status.shards).filter((shard) => shard.leader);
   return groupBy(shards, (shard) => shard.shard)
-    .map((rivals) => rivals.sort((first, second) => second.replica.term - first.replica.term)[0]);
+    .map((leaders) => leaders.sort((first, second) => second.replica.term - first.replica.term)[0]);
 }
 
 /** Returns what is wrong with a node, or an empty text. */
