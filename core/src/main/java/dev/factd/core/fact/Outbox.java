@@ -191,9 +191,7 @@ public final class Outbox {
    */
   VersionShift startEpoch(long epoch) {
     VersionShift shift = new VersionShift(getConfirmedVersion(), Math.max(epoch, lastVersion + 1));
-    interruptSubscriptions(
-        subscriptions.keySet().stream().filter(name -> !isTemporary(name)).toList(),
-        changes.getHighestId());
+    interruptAllSubscriptions();
     trimLog();
     lastVersion = shift.epochVersion() + unconfirmedCount;
     unconfirmedCount = 0;
@@ -316,6 +314,12 @@ public final class Outbox {
     interruptSubscriptions(names, baseVersion);
     lastVersion = baseVersion;
     unconfirmedCount = 0;
+  }
+
+  void interruptAllSubscriptions() {
+    interruptSubscriptions(
+        subscriptions.keySet().stream().filter(name -> !isTemporary(name)).toList(),
+        changes.getHighestId());
   }
 
   /** Deletes all subscriptions, and forgets their changes through {@code requestId}. */

@@ -1,6 +1,7 @@
 package dev.factd.core.fact;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.table.Pages;
 import dev.factd.core.table.RecordTable;
 import dev.factd.core.wire.SplitCursor;
@@ -125,7 +126,13 @@ public final class SplitExport {
 
   private void addCompletion(long term, long childRaftTerm) {
     long lastVersion = Math.max(childRaftTerm, store.getOutbox().getLastVersion());
-    operations.replaceSubscriptions(store.getOutbox());
+    Outbox subscriptions = store.getOutbox().copyWithLog(new DiscardingNoticeLog());
+    // A child with an epoch that this shard lacks may have lost an earlier import, and with it
+    // facts that subscribers hold.
+    if (RecoveryEpoch.isBetween(store.getOutbox().getLastVersion(), childRaftTerm)) {
+      subscriptions.interruptAllSubscriptions();
+    }
+    operations.replaceSubscriptions(subscriptions);
     operations.recordSweep(store.getSweptRevision());
     operations.setSplitState(
         store.getSplitState().createChildState(map, term, childRaftTerm, lastVersion));

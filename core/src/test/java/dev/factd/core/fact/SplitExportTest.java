@@ -18,7 +18,7 @@ import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ShardMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SplitExportTest {
@@ -27,8 +27,9 @@ class SplitExportTest {
 
   @Test
   void recoveryEpochDuringAnImportSkipsNoNoticeAndReusesNoVersion() {
-    NoticeBatch.Builder notices = NoticeBatch.newBuilder().setLastVersion(20);
-    IntStream.rangeClosed(1, 20)
+    // The parent has started a slightly earlier epoch, and has a subscription from after it.
+    NoticeBatch.Builder notices = NoticeBatch.newBuilder().setLastVersion(EPOCH - 80);
+    LongStream.rangeClosed(EPOCH - 99, EPOCH - 80)
         .forEach(
             version -> notices.addNoticesBuilder().setKey("quote/" + version).setVersion(version));
     List<Notice> movedNotices =
@@ -43,6 +44,18 @@ class SplitExportTest {
         .isNotEmpty()
         .isEqualTo(movedNotices);
     assertThat(child.getOutbox().getLastVersion()).isEqualTo(EPOCH);
+  }
+
+  @Test
+  void epochThatOnlyTheChildHasInterruptsOnlyItsSubscriptions() {
+    FactStore parent = createFrozenParent(NoticeBatch.getDefaultInstance());
+    FactStore child = createChildAfterEpoch();
+
+    importParts(parent, child);
+
+    assertThat(child.getOutbox().needsResynchronization("cache")).isTrue();
+    assertThat(child.getOutbox().getLastVersion()).isEqualTo(EPOCH);
+    assertThat(parent.getOutbox().getSubscriptions()).containsKey("cache");
   }
 
   @Test

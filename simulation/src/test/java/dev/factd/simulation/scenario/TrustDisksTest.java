@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.factd.core.api.RequestException;
 import dev.factd.core.root.LeaderDirectory;
+import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.ShardMap;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.Topology;
 import dev.factd.protocol.TrustDisksRequest;
 import dev.factd.protocol.TrustDisksResponse;
 import dev.factd.simulation.consensus.Disk;
+import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.model.Key;
+import dev.factd.simulation.runtime.Scheduler;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -137,14 +141,50 @@ class TrustDisksTest {
     trustDisks(context, nodeId);
     context.runFor(15_000);
 
-    SubscribeRequest request = SubscribeRequest.newBuilder().setName("audit").build();
-    assertThatThrownBy(() -> context.waitFor(context.getApi(nodeId).subscribe(request)))
-        .rootCause()
-        .isInstanceOfSatisfying(
-            RequestException.class,
-            error ->
-                assertThat(error.getDetail().getCode())
-                    .isEqualTo(ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED));
+    assertSubscriberMustResynchronize(context, nodeId);
+  }
+
+  /** The new shard loses its import and a later fact. Its parent is still frozen, and intact. */
+  @SeededTest
+  void subscriberIsToldToResynchronizeIfANewShardLosesItsImport(long seed) {
+    // The new shard gets three nodes without another shard, so no other shard starts an epoch.
+    int nodeCount = NODE_COUNT + 3;
+    TestCluster context = TestCluster.startReadyNodes(seed, nodeCount, SHARD_COUNT);
+    SimulatedConsensus consensus = context.cluster.getConsensus();
+    ShardMap map = new ShardMap(SHARD_COUNT, SHARD_COUNT + 1);
+    int childGroupId = LeaderDirectory.getGroupId(SHARD_COUNT);
+    int parent = map.getParent(SHARD_COUNT);
+    ChangeMembershipRequest split =
+        ChangeMembershipRequest.newBuilder().setShardCount(map.shardCount()).build();
+    var _ = context.getApi(0).changeMembership(split);
+    context.waitUntil(() -> getLastIndex(context, childGroupId) > 1);
+    List<Disk> oldDisks = IntStream.range(0, nodeCount).mapToObj(consensus::copyDisk).toList();
+    consensus.getReplicas().stream()
+        .filter(replica -> replica.getGroupId() == LeaderDirectory.getGroupId(parent))
+        .forEach(replica -> replica.delayAppends(60 * Scheduler.SECOND));
+    String key =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "quote/" + index)
+            .filter(candidate -> map.getShard(candidate) == SHARD_COUNT)
+            .findFirst()
+            .orElseThrow();
+    context.defineFact(key);
+    context.startWorker();
+    context.waitUntil(() -> !context.cluster.getHistory().getNotices(key).isEmpty());
+    int lostId = getTopology(context).getShards(SHARD_COUNT).getReplicas(0);
+    for (int id = 0; id < nodeCount; id++) {
+      context.cluster.crashNode(id);
+      consensus.replaceDisk(id, consensus.copyDisk(id).replaceLog(childGroupId, oldDisks.get(id)));
+    }
+    int nodeId = restartAllNodesBut(context, lostId).getFirst();
+    context.runFor(10_000);
+
+    trustDisks(context, nodeId);
+    context.runFor(15_000);
+
+    assertThat(context.lookupFact(nodeId, key).getStatus())
+        .isEqualTo(FactStatus.FACT_STATUS_NOT_FOUND);
+    assertSubscriberMustResynchronize(context, nodeId);
   }
 
   @SeededTest
@@ -182,6 +222,25 @@ class TrustDisksTest {
     }
   }
 
+  private static void assertSubscriberMustResynchronize(TestCluster context, int nodeId) {
+    SubscribeRequest request = SubscribeRequest.newBuilder().setName("audit").build();
+    assertThatThrownBy(() -> context.waitFor(context.getApi(nodeId).subscribe(request)))
+        .rootCause()
+        .isInstanceOfSatisfying(
+            RequestException.class,
+            error ->
+                assertThat(error.getDetail().getCode())
+                    .isEqualTo(ErrorCode.ERROR_CODE_RESYNCHRONIZATION_REQUIRED));
+  }
+
+  private static long getLastIndex(TestCluster context, int groupId) {
+    return context.cluster.getConsensus().getReplicas().stream()
+        .filter(replica -> replica.getGroupId() == groupId)
+        .mapToLong(replica -> replica.getLastPosition().index())
+        .max()
+        .orElse(0);
+  }
+
   private static List<String> commitFactInEachShard(TestCluster context) {
     List<String> keys =
         IntStream.range(0, SHARD_COUNT)
@@ -211,9 +270,10 @@ class TrustDisksTest {
   }
 
   private static List<Integer> restartAllNodesBut(TestCluster context, int lostId) {
-    IntStream.range(0, NODE_COUNT).forEach(context.cluster::crashNode);
+    int nodeCount = context.cluster.getNodes().size();
+    IntStream.range(0, nodeCount).forEach(context.cluster::crashNode);
     List<Integer> runningIds =
-        IntStream.range(0, NODE_COUNT).filter(id -> id != lostId).boxed().toList();
+        IntStream.range(0, nodeCount).filter(id -> id != lostId).boxed().toList();
     runningIds.forEach(context.cluster::startNode);
     return runningIds;
   }
