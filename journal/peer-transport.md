@@ -58,6 +58,18 @@ were checked. Runs alternated, and the load average from other work is in parent
 The background load varied more than the two variants, so this does not establish the cost. Only
 pair 2 ran under a similar load, and it differs by 1% in CPU. It needs a repeat on an idle machine.
 
+TLS and tokens add about 14% to the servers' CPU time and 18% to the initial load, comparing medians. These figures were measured with release 0.1.0, in three runs each of
+`factd bench --workload workloads/fulwood-small.json --duration 15 --endpoints ...`, against
+`factd cluster start` without and with `--secure`, on the [benchmark machine](../docs/performance.md). The first plain run had a busy host.
+
+| Measure | Plain | TLS and tokens |
+| --- | --- | --- |
+| Server CPU, s | 365 / 297 / 292 | 332 / 339 / 341 |
+| Initial load, s | 14.9 / 10.2 / 9.8 | 12.0 / 11.7 / 12.1 |
+| Storm recovery, ms | 3,410 / 3,314 / 3,321 | 3,325 / 3,342 / 3,329 |
+| Lookup p50, ms | 2.15 / 2.00 / 1.97 | 2.15 / 2.17 / 2.16 |
+| Lookup p99, ms | 40 / 16 / 13 | 21 / 15 / 25 |
+
 ## Wrong guesses and bugs
 
 - The first bound on a stream's unsent responses was checked when the connection's loop flushed.

@@ -136,7 +136,7 @@ Rows that name no workload are of `fulwood-small`, whose later storms are those 
 - The stale-hit p99 is 197 / 558 / 205 ms with the leader killed, 47 / 610 / 47 ms with workers paused, and 292 / 346 / 93 ms with workers killed.
 - `wide-pool` has 6,400 slots instead of 400. In its storms, the lookup p99 is 21-40 / 87-168 / 19-64 ms and the stale-hit p99 133-211 / 313-497 / 106-331 ms.
 - The initial load takes 10.2 / 10.4 / 11.0 s. A 140 s run of `fulwood-small` costs the three nodes 1,261-1,372 CPU seconds, 13.8 GB of
-  peak resident memory and 2.6-3.1 GB of disk. [Security](../docs/security.md#cost) has the cost of TLS and tokens.
+  peak resident memory and 2.6-3.1 GB of disk. [The transport entry](peer-transport.md#the-cost-of-tls-and-tokens) has the cost of TLS and tokens.
 
 ### Node faults in quick succession
 
