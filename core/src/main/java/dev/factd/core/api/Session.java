@@ -25,7 +25,7 @@ public interface Session<T> {
      * Whether the client has read nearly all responses. Leases, inputs and notices are sent only
      * while this is true, so the shards of a node share one limit for each stream.
      */
-    default boolean hasRoom() {
+    default boolean hasCapacity() {
       return true;
     }
 

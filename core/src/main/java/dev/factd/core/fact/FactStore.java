@@ -213,9 +213,12 @@ public final class FactStore {
         && segments.areSegmentsCurrent(record.getListedClosure());
   }
 
-  /** Like {@link #isCurrent(RecordView)}, and faster if the key {@code suspectHash} has changed. */
-  public boolean isCurrent(RecordView record, long suspectHash) {
-    return !record.getListedClosure().hasChangedEntry(suspectHash, evidence) && isCurrent(record);
+  /**
+   * Like {@link #isCurrent(RecordView)}, and faster if the key {@code changedKeyHint} has changed.
+   */
+  public boolean isCurrent(RecordView record, long changedKeyHint) {
+    return !record.getListedClosure().hasChangedEntry(changedKeyHint, evidence)
+        && isCurrent(record);
   }
 
   /** Returns the number of applied entries of the present Raft term. */

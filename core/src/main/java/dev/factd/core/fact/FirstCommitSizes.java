@@ -15,7 +15,7 @@ public final class FirstCommitSizes {
   public static final int MIN_COMMIT_BYTES = 192;
 
   // Until a function has commits, these stand for the size of one. A fact without hints may read
-  // anything, and gets room for about 45 inputs.
+  // anything, and gets capacity for about 45 inputs.
   private static final int BYTES_PER_HINT = 32;
   private static final int UNHINTED_COMMIT_BYTES = 1024;
 

@@ -341,14 +341,15 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
   }
 
   /**
-   * Like {@link #findChangedEntry}, but prefers {@code suspectHash}, and returns it in place of 0.
+   * Like {@link #findChangedEntry}, but prefers {@code changedKeyHint}, and returns it in place of
+   * 0.
    */
-  public final long findCause(long suspectHash, EvidenceTable evidence) {
-    if (getListedClosure().hasChangedEntry(suspectHash, evidence)) {
-      return suspectHash;
+  public final long findCause(long changedKeyHint, EvidenceTable evidence) {
+    if (getListedClosure().hasChangedEntry(changedKeyHint, evidence)) {
+      return changedKeyHint;
     }
     long changedHash = findChangedEntry(evidence);
-    return changedHash != 0 ? changedHash : suspectHash;
+    return changedHash != 0 ? changedHash : changedKeyHint;
   }
 
   /** Searches the entries that the listed closure lacks. Returns the match, or 0. */

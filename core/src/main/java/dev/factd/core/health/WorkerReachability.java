@@ -86,8 +86,8 @@ public final class WorkerReachability {
     }
 
     @Override
-    public boolean hasRoom() {
-      return delegate.hasRoom();
+    public boolean hasCapacity() {
+      return delegate.hasCapacity();
     }
 
     @Override

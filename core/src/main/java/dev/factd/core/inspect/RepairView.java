@@ -18,19 +18,19 @@ public interface RepairView {
    * @param waitsFor the input facts, worker, function or subscription that {@code state} refers to
    * @param attemptCount the unsuccessful attempts since an input last changed
    * @param failure null unless the fact is FAILED
-   * @param isSettled whether it is FAILED, or waits for a required input that is blocked
+   * @param isFailedOrBlocked whether it is FAILED, or waits for a required input that is blocked
    */
   record Repair(
       RepairState state,
       List<String> waitsFor,
       int attemptCount,
       @Nullable String failure,
-      boolean isSettled) {}
+      boolean isFailedOrBlocked) {}
 
   /** Logs the root log's last redefinition or delete of the fact, if the shard has not yet. */
   void applyDefinitionChange(long factHash, LogReservation reservation);
 
-  /** Like {@link #applyDefinitionChange}. Returns false if the change must wait for room. */
+  /** Like {@link #applyDefinitionChange}. Returns false if the change must wait for capacity. */
   boolean tryApplyDefinitionChange(long factHash);
 
   /** Whether each redefinition and delete up to {@code revision} is written to the shard's log. */

@@ -305,7 +305,7 @@ final class WriteProgress {
       if (pass.failedCount < MAX_COPIED_COUNT) {
         pass.failedHashes.add(hash);
       }
-    } else if (dependence == Dependence.UNKNOWN && repair.isSettled()) {
+    } else if (dependence == Dependence.UNKNOWN && repair.isFailedOrBlocked()) {
       pass.undeterminedCount++;
     }
   }

@@ -15,7 +15,9 @@ public final class LogReservation {
   public enum OtherLimit {
     /** The lease has reserved the heap for its result, and none starts while the log is full. */
     LEASE,
-    /** The step has a bounded size, and the next one waits for room or for this one to apply. */
+    /**
+     * The step has a bounded size, and the next one waits for capacity or for this one to apply.
+     */
     STEP,
     /** An answer depends on one write for each row of the root log, which has been admitted. */
     ROOT_ROW

@@ -113,7 +113,7 @@ public final class HeapBudgets {
 
   /**
    * Returns whether a batch of results may wait for its validation. If so, the caller must call
-   * {@link #releaseResults}. A single batch always may, and large batches leave room for small
+   * {@link #releaseResults}. A single batch always may, and large batches leave capacity for small
    * ones.
    */
   public boolean tryAcquireResults(long byteCount) {

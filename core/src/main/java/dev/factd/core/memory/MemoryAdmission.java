@@ -92,7 +92,7 @@ public final class MemoryAdmission {
   }
 
   /** Whether this node has the memory for further status rows. */
-  public boolean hasRoomForRows() {
+  public boolean hasCapacityForRows() {
     return freeRowCount.get() > 0;
   }
 

@@ -37,7 +37,7 @@ public enum MemoryLevel {
   private static final int MIN_GROWTH_DIVISOR = 16_384;
 
   private final int offHeapPercent;
-  // The heap also needs room for garbage, and for the values that are on their way.
+  // The heap also needs capacity for garbage, and for the values that are on their way.
   private final int heapPercent;
 
   MemoryLevel(int offHeapPercent, int heapPercent) {

@@ -38,7 +38,7 @@ public final class ReplicaAdmission {
       }
       if (MemoryLevel.selectBytes(addedSize, limit.getKind()) >= level.getHeadroomBytes(limit)) {
         hasRefused = true;
-        // A node that is copying other shards may have room once their sizes are measured.
+        // A node that is copying other shards may have capacity once their sizes are measured.
         if (incomingShards.isEmpty()) {
           lastRefusal =
               String.format(

@@ -14,9 +14,9 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Refuses definitions for which a shard's leader has no room. It decides before any shard gets its
- * part, so a refusal changes nothing. It relies on heartbeats, so the definitions of one heartbeat
- * interval may exceed a limit. Thread-safe.
+ * Refuses definitions for which a shard's leader has no capacity. It decides before any shard gets
+ * its part, so a refusal changes nothing. It relies on heartbeats, so the definitions of one
+ * heartbeat interval may exceed a limit. Thread-safe.
  */
 final class DefinitionLimits {
   private final Member member;

@@ -220,9 +220,9 @@ final class LayoutController {
 
   /** Returns whether this node leads, and the stable layout is the last one in its log. */
   private boolean mayPropose() {
-    long settledTerm = root.getSettledTerm();
-    if (settledTerm != term) {
-      term = settledTerm;
+    long stableTerm = root.getStableTerm();
+    if (stableTerm != term) {
+      term = stableTerm;
       proposedGeneration = 0;
       certifiedGeneration = 1;
       plannedObservation = null;

@@ -66,7 +66,7 @@ public final class NoticeDelivery {
   private final ByteWriter writer = new ByteWriter();
   private final Map<String, NoticeFeed> feeds = new LinkedHashMap<>();
   private final SequencedSet<NoticeFeed> readyFeeds = new LinkedHashSet<>();
-  // No event shows that a stream has room again, so each tick tries these feeds.
+  // No event shows that a stream has capacity again, so each tick tries these feeds.
   private final Set<NoticeFeed> pausedFeeds = new LinkedHashSet<>();
 
   // The batches by the version that precedes them, so that subscriptions share one copy.
@@ -265,7 +265,7 @@ public final class NoticeDelivery {
         stepCost += cost;
         sendBudget -= cost;
       }
-      if (feed.needsRoom()) {
+      if (feed.needsCapacity()) {
         pausedFeeds.add(feed);
       } else if (feed.canSend(lastVersion, windowBytes)) {
         readyFeeds.add(feed);

@@ -44,8 +44,8 @@ final class NoticeFeed {
 
   // The next batch has a matching notice, and there is no consumer.
   private boolean needsConsumer;
-  // The next batch has a matching notice, and the consumer's stream had no room for it.
-  private boolean needsRoom;
+  // The next batch has a matching notice, and the consumer's stream had no capacity for it.
+  private boolean needsCapacity;
 
   // A matching notice has waited since progressNanos, with no acknowledgement.
   private boolean hasWaitingNotice;
@@ -113,10 +113,10 @@ final class NoticeFeed {
     }
     if (version > acknowledgedVersion) {
       acknowledgedVersion = version;
-      needsRoom &= version <= sentVersion;
+      needsCapacity &= version <= sentVersion;
       sentVersion = Math.max(sentVersion, version);
       needsConsumer = false;
-      hasWaitingNotice = needsRoom || !unacknowledged.isEmpty();
+      hasWaitingNotice = needsCapacity || !unacknowledged.isEmpty();
       progressNanos = now;
     }
     if (session.advanceAcknowledgement(shard, version) && stalledConsumers.remove(session)) {
@@ -131,9 +131,9 @@ final class NoticeFeed {
         && unacknowledgedBytes < windowBytes;
   }
 
-  /** Whether the feed waits for room on its consumer's stream, which all shards share. */
+  /** Whether the feed waits for capacity on its consumer's stream, which all shards share. */
   private boolean isPaused() {
-    return needsRoom && consumer != null && !consumer.sink.hasRoom();
+    return needsCapacity && consumer != null && !consumer.sink.hasCapacity();
   }
 
   /**
@@ -159,8 +159,8 @@ final class NoticeFeed {
         progressNanos = now;
       }
       needsConsumer = consumer == null && hasMatch;
-      needsRoom = consumer != null && hasMatch && !consumer.sink.hasRoom();
-      if (needsConsumer || needsRoom) {
+      needsCapacity = consumer != null && hasMatch && !consumer.sink.hasCapacity();
+      if (needsConsumer || needsCapacity) {
         writer.truncate(previousLength);
         break;
       }
@@ -207,8 +207,8 @@ final class NoticeFeed {
     }
   }
 
-  boolean needsRoom() {
-    return needsRoom;
+  boolean needsCapacity() {
+    return needsCapacity;
   }
 
   boolean hasConsumer() {

@@ -54,7 +54,7 @@ final class ShardPlanner {
     if (!isRepairWaiting) {
       forEachIdleShard(shards, this::improveShard);
     }
-    // A new leader scans its shard, so preferences change only once the replicas have settled.
+    // A new leader scans its shard, so preferences change only once the replicas are stable.
     if (placements.stream().noneMatch(Layouts::isMoving)) {
       shards.forEach(this::balanceLeader);
     }

@@ -17,7 +17,7 @@ public final class TakeoverPlanner {
   public static Takeover getTakeover(ClusterLayout layout, int shard) {
     TakeoverRecord record = getRecord(layout, shard);
     return new Takeover(
-        record.getTerm(), record.getSurvivorId(), record.getPartnerId(), record.getSettledTerm());
+        record.getTerm(), record.getSurvivorId(), record.getPartnerId(), record.getStableTerm());
   }
 
   /**
@@ -40,7 +40,7 @@ public final class TakeoverPlanner {
         Optional<TakeoverRecord> record =
             report.hasOffer() && !hasLeader.test(shard)
                 ? planGrant(next, shard, entry.getKey(), report.getOffer(), nodes, isReady)
-                : planSettlement(getRecord(next, shard), report.getLeadingTerm());
+                : planCompletion(getRecord(next, shard), report.getLeadingTerm());
         if (record.isPresent()) {
           next =
               next.toBuilder()
@@ -65,7 +65,7 @@ public final class TakeoverPlanner {
     // A pending shard may be founded again, in terms below those of its record.
     if (shard >= Layouts.getShardMap(layout).shardCount()
         || record.getTerm() != 0
-        || offer.getLastEntryTerm() < record.getSettledTerm()
+        || offer.getLastEntryTerm() < record.getStableTerm()
         || (isReady.test(failedId) && !nodes.unresponsiveNodeIds().contains(failedId))) {
       return Optional.empty();
     }
@@ -83,9 +83,9 @@ public final class TakeoverPlanner {
                     .build());
   }
 
-  private static Optional<TakeoverRecord> planSettlement(TakeoverRecord record, long leadingTerm) {
+  private static Optional<TakeoverRecord> planCompletion(TakeoverRecord record, long leadingTerm) {
     return record.getTerm() != 0 && leadingTerm >= record.getTerm()
-        ? Optional.of(TakeoverRecord.newBuilder().setSettledTerm(leadingTerm).build())
+        ? Optional.of(TakeoverRecord.newBuilder().setStableTerm(leadingTerm).build())
         : Optional.empty();
   }
 

@@ -68,7 +68,7 @@ final class CandidateChecker {
   void runStep() {
     int staleCount = staleFacts.getCount();
     // The search waits until repairs have freed rows. Deletes go on, since they end a shortage.
-    boolean isPaused = staleCount >= MIN_STALE_COUNT && !admission.hasRoomForRows();
+    boolean isPaused = staleCount >= MIN_STALE_COUNT && !admission.hasCapacityForRows();
     int budget = STEP_SIZE;
     while (budget > 0 && (isPaused ? finder.findDefinition(batch) : finder.findBatch(batch))) {
       LongArrayList hashes = batch.getFactHashes();

@@ -41,19 +41,19 @@ final class CommitRule {
    * Checks a commit whose token is valid, or that needs none because no function has run.
    *
    * @param latest the fact's record, including a write that has not applied
-   * @param suspectHash the key that has probably made {@code latest} stale
+   * @param changedKeyHint the key that has probably made {@code latest} stale
    * @param closure the commit's closure, which was current at the evidence {@code changeCount}
    * @param isSwept whether a sweep has found the closure superseded
    */
   static Outcome validateCommit(
       RecordView latest,
-      long suspectHash,
+      long changedKeyHint,
       ClosureView closure,
       long changeCount,
       boolean isSwept,
       FactStore store) {
     // Invariant: at most one commit for each evidence version set.
-    if (store.isCurrent(latest, suspectHash)) {
+    if (store.isCurrent(latest, changedKeyHint)) {
       return Outcome.OUTCOME_FACT_CURRENT;
     }
     if (isSwept || !store.getSegments().isCurrent(closure, changeCount)) {

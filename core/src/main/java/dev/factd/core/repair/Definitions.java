@@ -67,7 +67,7 @@ public final class Definitions {
       long hash = KeyHash.of(KeyHash.FACT, definition.getKey());
       Definition redefinition = term.log().isFull() ? findUnloggedRedefinition(hash) : null;
       if (redefinition != null) {
-        // It would log the record. StaleFinder does so once the log has room.
+        // It would log the record. StaleFinder does so once the log has capacity.
         if (!withoutHints(redefinition).equals(withoutHints(definition))) {
           response.addConflictingKeys(definition.getKey());
         }
@@ -127,7 +127,8 @@ public final class Definitions {
     for (String key : query.getKeysList()) {
       long hash = KeyHash.of(KeyHash.FACT, key);
       FactRecord record = term.log().getLatest(hash);
-      // No root row gives this record another key. StaleFinder logs the row once the log has room.
+      // No root row gives this record another key. StaleFinder logs the row once the log has
+      // capacity.
       if (term.log().isFull() && record != null && record.getKeyText().equals(key)) {
         continue;
       }
@@ -167,7 +168,7 @@ public final class Definitions {
     }
   }
 
-  /** Like {@link #applyDefinitionChange}. Returns false if the change must wait for room. */
+  /** Like {@link #applyDefinitionChange}. Returns false if the change must wait for capacity. */
   public boolean tryApplyDefinitionChange(long hash) {
     if (term.log().isFull() && findUnloggedRedefinition(hash) != null) {
       return false;

@@ -65,7 +65,7 @@ final class InputMerger {
     } else {
       Closure reads = builder.takeClosure();
       // Around a cycle, new segments and the flag would otherwise follow each other for ever.
-      tracker.settleReads(
+      tracker.replaceReads(
           task,
           isCyclic && isEquivalent(task.reads, reads) ? task.reads : reads,
           isIncomplete && !isCyclic);

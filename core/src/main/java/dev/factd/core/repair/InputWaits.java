@@ -180,7 +180,7 @@ final class InputWaits {
     if (task.inputWait != null) {
       changedBatches.add(task);
       tasks.recordUnblockingUnlessStale(task);
-      task.isWaitUnsettled = true;
+      task.needsWaitRecheck = true;
     }
   }
 
@@ -230,7 +230,7 @@ final class InputWaits {
         outcomes.tryLogOutcome(task);
       }
     }
-    task.isWaitUnsettled = !isConfirmed || task.hasRecheckTimer || changedBatches.contains(task);
+    task.needsWaitRecheck = !isConfirmed || task.hasRecheckTimer || changedBatches.contains(task);
     if (blocker != null) {
       tasks.setActive(task, !(blocker.isBlocked() && isConfirmed) && task.getFailure() == null);
     } else if (wait.areAllDelivered()) {

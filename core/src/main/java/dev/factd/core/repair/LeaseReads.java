@@ -56,7 +56,8 @@ final class LeaseReads {
   private final InputResolver resolver;
   private final InputSubscriber subscriber;
   private final RunAdmission runAdmission;
-  // The leases whose reads wait for room on their streams, or for an import. May hold leases that
+  // The leases whose reads wait for capacity on their streams, or for an import. May hold leases
+  // that
   // have ended.
   private final List<ActiveLease> pausedLeases = new ArrayList<>();
 
@@ -95,13 +96,13 @@ final class LeaseReads {
     }
     lease.takePendingRead();
     if (failure == null) {
-      // The lease must not keep its slot: only repairs make room in a full backlog.
+      // The lease must not keep its slot: only repairs free capacity in a full backlog.
       session.answerRead(request, Outcome.OUTCOME_PARKED);
       leases.deferForMemory(lease, Outcome.OUTCOME_PARKED);
     } else {
       session.answerRead(request, Outcome.OUTCOME_DEFINITION_REFUSED);
       Computation read = lease.computation.withoutInputs(request.getUnreadIndexesList());
-      leases.fail(lease, read, failure, Outcome.OUTCOME_DEFINITION_REFUSED);
+      leases.failLease(lease, read, failure, Outcome.OUTCOME_DEFINITION_REFUSED);
     }
   }
 
@@ -122,7 +123,7 @@ final class LeaseReads {
         || lease.computation.inputs().getCount() > 2 * Limits.MAX_DIRECT_INPUT_COUNT) {
       String message = "the function read more than " + Limits.MAX_DIRECT_INPUT_COUNT + " inputs";
       session.answerRead(request, Outcome.OUTCOME_LIMIT_EXCEEDED);
-      leases.fail(lease, read, message, Outcome.OUTCOME_LIMIT_EXCEEDED);
+      leases.failLease(lease, read, message, Outcome.OUTCOME_LIMIT_EXCEEDED);
     } else {
       lease.pendingRead = new PendingRead(request, now);
       advanceRead(lease);
@@ -136,7 +137,7 @@ final class LeaseReads {
   private void advanceRead(ActiveLease lease) {
     PendingRead read = Objects.requireNonNull(lease.pendingRead);
     long now = term.loop().getNanoTime();
-    if (!lease.offer.getSession().sink.hasRoom()) {
+    if (!lease.offer.getSession().sink.hasCapacity()) {
       pauseRead(lease, read, now);
       return;
     }
@@ -230,7 +231,8 @@ final class LeaseReads {
   }
 
   private void sendInputs(ActiveLease lease, PendingRead read) {
-    // Such inputs count as attached. If the worker has no room for them, a later lease has them.
+    // Such inputs count as attached. If the worker has no capacity for them, a later lease has
+    // them.
     if (lease.attachedBytes < InputBuffer.MAX_ATTACHED_BYTES) {
       if (lease.offer.getWorker().getLeasedBytes() > MAX_WORKER_BYTES) {
         parkTask(lease, read.request, List.of());
@@ -268,7 +270,7 @@ final class LeaseReads {
     }
     lease.offer.getSession().answerRead(request, Outcome.OUTCOME_PARKED);
     if (refusal == null || countUnadmittedRuns(task, missing) < MAX_UNADMITTED_RUN_COUNT) {
-      leases.release(lease, Outcome.OUTCOME_PARKED);
+      leases.releaseLease(lease, Outcome.OUTCOME_PARKED);
     } else if (refusal.isTemporary()) {
       leases.deferForMemory(lease, Outcome.OUTCOME_PARKED);
     } else {

@@ -99,7 +99,7 @@ final class LeaseTable {
   @Nullable ActiveLease findLive(long tokenTerm, long counter, long now) {
     ActiveLease lease = find(tokenTerm, counter);
     if (lease != null && lease.isExpired(now)) {
-      revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);
+      revokeLease(lease, Outcome.OUTCOME_LEASE_EXPIRED);
       return null;
     }
     return lease;
@@ -111,7 +111,7 @@ final class LeaseTable {
   }
 
   /** A function keeps a small share of {@code maxHeapBytes} while others have taken all of it. */
-  boolean hasRoom(FunctionState function, long maxHeapBytes) {
+  boolean hasCapacity(FunctionState function, long maxHeapBytes) {
     return heapBytes < maxHeapBytes
         || function.getLeaseHeapBytes() <= maxHeapBytes / MIN_FUNCTION_SHARE_DIVISOR;
   }
@@ -135,7 +135,7 @@ final class LeaseTable {
   }
 
   /** {@code computation} has the inputs that are attached in {@code inputs}. */
-  void grant(
+  void grantLease(
       Task task,
       FactRecord record,
       Computation computation,
@@ -176,7 +176,7 @@ final class LeaseTable {
   }
 
   /** Consumes a lease. The caller decides the task's next state. */
-  void end(ActiveLease lease, @Nullable Outcome cause) {
+  void endLease(ActiveLease lease, @Nullable Outcome cause) {
     if (lease.isCrashSuspect) {
       crashBackoff.resetDelay(lease.task.function.getName());
     }
@@ -190,7 +190,7 @@ final class LeaseTable {
     addHeapBytes(lease, -lease.heapBytes);
     lease.refusePendingRead(cause == null ? Outcome.OUTCOME_TOKEN_SUPERSEDED : cause);
     if (cause != null) {
-      recordUnsettledRun(lease);
+      recordAbortedRun(lease);
       endedLeases.put(lease.counter, cause);
       while (endedLeases.size() > budgets.getMaxCacheBytes() / CACHE_BYTES_PER_ENDED_LEASE) {
         endedLeases.removeFirst();
@@ -199,7 +199,7 @@ final class LeaseTable {
   }
 
   /** Only a fact without a value keeps the closures of such runs. */
-  private void recordUnsettledRun(ActiveLease lease) {
+  private void recordAbortedRun(ActiveLease lease) {
     Task task = lease.task;
     RecordView record = term.log().readLatest(task.hash, recordBuffer);
     boolean hasValue = record != null && record.hasValue();
@@ -208,21 +208,21 @@ final class LeaseTable {
       return;
     }
     if (runAdmission.admitRun(task, lease.computation, 0) == null) {
-      tasks.recordUnsettledRun(task, lease.computation);
+      tasks.recordAbortedRun(task, lease.computation);
     } else {
       task.areReadsIncomplete = true;
     }
   }
 
   /** Ends a lease and queues its task again, without counting that against the fact. */
-  void release(ActiveLease lease, Outcome cause) {
-    end(lease, cause);
+  void releaseLease(ActiveLease lease, Outcome cause) {
+    endLease(lease, cause);
     tasks.enqueue(lease.task, true);
   }
 
   /** Ends a lease, and repeats its run when the nodes' next reports may show enough memory. */
   void deferForMemory(ActiveLease lease, Outcome cause) {
-    release(lease, cause);
+    releaseLease(lease, cause);
     tasks.deferAsRetry(lease.task, MEMORY_RETRY_NANOS);
   }
 
@@ -230,10 +230,10 @@ final class LeaseTable {
    * Ends the lease, and makes the fact FAILED until a retry succeeds or an input changes. A run on
    * superseded inputs is only repeated.
    */
-  void fail(ActiveLease lease, Computation computation, String message, Outcome cause) {
+  void failLease(ActiveLease lease, Computation computation, String message, Outcome cause) {
     MemoryAdmission.Refusal refusal = runAdmission.admitRun(lease.task, computation, 0);
     if (refusal == null) {
-      fail(lease, computation, message, cause, false);
+      failLease(lease, computation, message, cause, false);
     } else if (refusal.isTemporary()) {
       deferForMemory(lease, cause);
     } else {
@@ -242,12 +242,13 @@ final class LeaseTable {
   }
 
   /**
-   * Like {@link #fail}, because a node lacks the memory for {@code subject}. The inputs of a wide
-   * run are not kept, since they would take more than that. No change of them ends the shortage.
+   * Like {@link #failLease}, because a node lacks the memory for {@code subject}. The inputs of a
+   * wide run are not kept, since they would take more than that. No change of them ends the
+   * shortage.
    */
   void failForMemory(ActiveLease lease, Computation computation, String subject, String reason) {
     boolean isWide = runAdmission.countKeys(computation) > RunAdmission.MAX_UNCOUNTED_KEY_COUNT;
-    fail(
+    failLease(
         lease,
         isWide ? computation.withoutAnyInput() : computation,
         "a node lacks the memory for %s: %s. Delete data or add memory".formatted(subject, reason),
@@ -255,7 +256,7 @@ final class LeaseTable {
         isWide);
   }
 
-  private void fail(
+  private void failLease(
       ActiveLease lease,
       Computation computation,
       String message,
@@ -265,14 +266,14 @@ final class LeaseTable {
     tasks.setHints(task, computation.getInputRefs());
     if (lease.isSuperseded || !tasks.isCurrent(computation)) {
       starvedTasks.recordSupersededRun(task, StaleFinder.UNKNOWN_KEY);
-      release(lease, cause);
+      releaseLease(lease, cause);
       return;
     }
     if (!runAdmission.admitFailure(task, term.log().getLatest(task.hash), computation)) {
       deferForMemory(lease, cause);
       return;
     }
-    end(lease, cause);
+    endLease(lease, cause);
     Attempt attempt = tasks.recordAttempt(task, computation, List.of());
     attempt.failedOffer = lease.offer;
     attempt.count++;
@@ -291,7 +292,7 @@ final class LeaseTable {
   void cancelTask(Task task) {
     ActiveLease lease = tasks.findLease(task);
     if (lease != null) {
-      end(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
+      endLease(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
     }
     tasks.remove(task);
   }
@@ -315,14 +316,14 @@ final class LeaseTable {
         && !tasks.isCurrent(lease.computation)) {
       history.preemptionCount++;
       history.preemptedCounter = lease.counter;
-      release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
+      releaseLease(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
     }
   }
 
-  void revokeAll(WorkerSession session) {
+  void revokeLeases(WorkerSession session) {
     for (ActiveLease lease : copyAll()) {
       if (lease.offer.getSession().equals(session)) {
-        revoke(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+        revokeLease(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       }
     }
   }
@@ -332,14 +333,14 @@ final class LeaseTable {
    * loss on it backs off. The random delays separate it from the facts that shared its worker. Only
    * runs that are known to have started can make it FAILED.
    */
-  void revoke(ActiveLease lease, Outcome cause) {
+  void revokeLease(ActiveLease lease, Outcome cause) {
     Task task = lease.task;
     lease.offer.recordFailure();
     if (!lease.mayHaveRun()) {
       if (task.attempt != null) {
         task.attempt.failedOffer = lease.offer;
       }
-      release(lease, cause);
+      releaseLease(lease, cause);
       return;
     }
     remove(lease, cause);
@@ -393,12 +394,12 @@ final class LeaseTable {
         lease.offer.getWorker().suspend(now, isExpired);
       }
       if (isExpired) {
-        revoke(lease, Outcome.OUTCOME_LEASE_EXPIRED);
+        revokeLease(lease, Outcome.OUTCOME_LEASE_EXPIRED);
       } else if (isOverdue
           && lease.task.function.getWorkerCount() > 1
           && !lease.offer.getSession().mayBlockHeartbeats()) {
         lease.task.getOrCreateHistory().takeoverCount++;
-        release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+        releaseLease(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       }
     }
   }

@@ -45,7 +45,7 @@ final class ReadTracker {
   }
 
   /** Replaces the reads by those of a run that failed, or whose inputs are blocked. */
-  void settleReads(Task task, Closure closure, boolean isIncomplete) {
+  void replaceReads(Task task, Closure closure, boolean isIncomplete) {
     setReads(task, shareClosure(closure, true));
     task.areReadsIncomplete = isIncomplete;
     task.mayHaveUnloggedRuns = false;

@@ -179,10 +179,11 @@ public final class RepairDescriber {
       state = RepairState.REPAIR_STATE_TOO_SLOW;
     }
     int attemptCount = task.attempt == null ? 0 : task.attempt.count;
-    boolean isSettled =
+    boolean isFailedOrBlocked =
         task.getFailure() != null
             || (task.inputWait != null && task.inputWait.getBlocker().isBlocked());
-    return new RepairView.Repair(state, waitsFor, attemptCount, task.getFailure(), isSettled);
+    return new RepairView.Repair(
+        state, waitsFor, attemptCount, task.getFailure(), isFailedOrBlocked);
   }
 
   private static long selectEarlier(long firstNanos, long secondNanos) {

@@ -82,7 +82,7 @@ final class ResultValidator {
         outcome = applyResult(lease, result, now);
       } else {
         if (lease != null && outcome == Outcome.OUTCOME_LEASE_EXPIRED) {
-          leases.revoke(lease, outcome);
+          leases.revokeLease(lease, outcome);
         }
         recordLateResult(batch.getTerm(), result);
         FactRecord record = term.log().getLatest(result.getFactId());
@@ -135,7 +135,7 @@ final class ResultValidator {
       ResultList result = batch.moveTo(index);
       ActiveLease lease = leases.findLive(batch.getTerm(), result.getCounter(), now);
       if (lease != null && lease.task.hash == result.getFactId()) {
-        leases.release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+        leases.releaseLease(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
         lease.task.function.recordResultSize(maxValueBytes);
       }
     }
@@ -215,9 +215,9 @@ final class ResultValidator {
         lease.task.function.recordFailedRunTime(toNanos(result.getComputeMicros()));
         String message =
             Ascii.truncate(result.getOtherFields().getFailureMessage(), MAX_FAILURE_LENGTH, "...");
-        leases.fail(lease, computation, message, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+        leases.failLease(lease, computation, message, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       }
-      case RESULT_KIND_RELEASE -> leases.release(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+      case RESULT_KIND_RELEASE -> leases.releaseLease(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       case RESULT_KIND_RENEW, UNRECOGNIZED -> {}
     }
     return Outcome.OUTCOME_ACCEPTED;
@@ -238,7 +238,7 @@ final class ResultValidator {
     if (valueBytes > Limits.MAX_VALUE_BYTES) {
       String message =
           "the value has " + valueBytes + " bytes; the limit is " + Limits.MAX_VALUE_BYTES;
-      leases.fail(lease, computation, message, Outcome.OUTCOME_LIMIT_EXCEEDED);
+      leases.failLease(lease, computation, message, Outcome.OUTCOME_LIMIT_EXCEEDED);
       return Outcome.OUTCOME_LIMIT_EXCEEDED;
     }
     RecordView stored = Objects.requireNonNull(term.log().readLatest(task.hash, recordBuffer));
@@ -253,7 +253,7 @@ final class ResultValidator {
       moves.recordCommit(
           stored.toRecord(), result.getValue(), task.function.getHash(), term.evidence());
     }
-    leases.end(lease, null);
+    leases.endLease(lease, null);
     tasks.remove(task);
     return Outcome.OUTCOME_ACCEPTED;
   }
@@ -267,7 +267,7 @@ final class ResultValidator {
     Task task = lease.task;
     return switch (status) {
       case FACT_CURRENT -> {
-        leases.end(lease, Outcome.OUTCOME_FACT_CURRENT);
+        leases.endLease(lease, Outcome.OUTCOME_FACT_CURRENT);
         tasks.remove(task);
         yield Outcome.OUTCOME_FACT_CURRENT;
       }
@@ -286,7 +286,7 @@ final class ResultValidator {
             task,
             lease.isSuperseded ? StaleFinder.UNKNOWN_KEY : commits.findChangedKey(computation));
         task.getOrCreateHistory().supersededRunNanos = now - lease.grantedNanos;
-        leases.release(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
+        leases.releaseLease(lease, Outcome.OUTCOME_EVIDENCE_SUPERSEDED);
         yield Outcome.OUTCOME_EVIDENCE_SUPERSEDED;
       }
     };

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts queued tasks while their workers have room. A step is bounded and queues the next one
+ * Starts queued tasks while their workers have capacity. A step is bounded and queues the next one
  * behind the loop's other work, so a leader never grants leases faster than it validates results.
  */
 final class Scheduler {
@@ -101,7 +101,7 @@ final class Scheduler {
         break;
       } else if (!task.cause.canFinish(task.function.getMeanComputeNanos(), now)) {
         queue.getPolicy().pauseFlow();
-      } else if (leases.hasRoom(task.function, maxLeaseBytes)) {
+      } else if (leases.hasCapacity(task.function, maxLeaseBytes)) {
         starter.startTask(task, offer, now);
       } else {
         pauseFunction(task);
@@ -128,8 +128,8 @@ final class Scheduler {
   private @Nullable Offer findOffer(Task task, long now) {
     Offer offer = workers.findOffer(task.function, now);
     Offer failed = task.attempt == null ? null : task.attempt.failedOffer;
-    // A lookup should not wait for room, and a worker that fails at once is often the only one with
-    // room.
+    // A lookup should not wait for capacity, and a worker that fails at once is often the only one
+    // that has any.
     if (offer == null ? task.isAwaited : failed != null) {
       Offer extra = workers.findExtraOffer(task.function, failed, now);
       return extra != null ? extra : offer;

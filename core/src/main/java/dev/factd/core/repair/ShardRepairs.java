@@ -323,7 +323,7 @@ public final class ShardRepairs {
   }
 
   public void removeWorker(WorkerSession session) {
-    leases.revokeAll(session);
+    leases.revokeLeases(session);
     workers.removeWorker(session);
   }
 
@@ -411,8 +411,8 @@ public final class ShardRepairs {
         && (!hasBacklog() || staleCount < NEARLY_IDLE_TASK_COUNT);
   }
 
-  public boolean hasRoomForFunctions(List<String> names) {
-    return workers.getFunctions().hasRoomForFunctions(names);
+  public boolean hasCapacityForFunctions(List<String> names) {
+    return workers.getFunctions().hasCapacityForFunctions(names);
   }
 
   /** Returns the number of stale facts at the last tick. Any thread may call it. */

@@ -111,9 +111,9 @@ final class StaleFacts {
 
   /**
    * Adds the fact if its latest {@code record} is stale, and ends an attempt whose inputs have
-   * changed. {@code suspectHash} is the key that has probably changed.
+   * changed. {@code changedKeyHint} is the key that has probably changed.
    */
-  void checkFact(RecordView record, long suspectHash) {
+  void checkFact(RecordView record, long changedKeyHint) {
     Task task = tasks.get(record.getHash());
     if (task != null) {
       tasks.dropStaleAttempt(task);
@@ -121,23 +121,23 @@ final class StaleFacts {
     }
     int row = backlog.findRow(record.getHash());
     if (row == NO_ROW) {
-      if (!term.store().isCurrent(record, suspectHash)) {
-        addFact(record, suspectHash);
+      if (!term.store().isCurrent(record, changedKeyHint)) {
+        addFact(record, changedKeyHint);
       }
     } else if (rows.hasFlag(row, StatusRows.HAS_ATTEMPT)) {
       RunOutcome outcome = RunOutcomes.getOutcome(record);
       if (!RunOutcomes.hasCurrentRun(outcome, segments)) {
-        queueRow(row, record, suspectHash, StatusRows.HAS_ATTEMPT | StatusRows.FAILED);
+        queueRow(row, record, changedKeyHint, StatusRows.HAS_ATTEMPT | StatusRows.FAILED);
       }
     }
   }
 
   /** Like {@link #checkFact}, after a change of a key that the fact may depend on. */
-  void checkDependent(RecordView record, long suspectHash) {
-    if (!CauseTable.isKey(suspectHash)) {
+  void checkDependent(RecordView record, long changedKeyHint) {
+    if (!CauseTable.isKey(changedKeyHint)) {
       updateFunction(record.getHash());
     }
-    checkFact(record, suspectHash);
+    checkFact(record, changedKeyHint);
     int row = backlog.getParkedCount() == 0 ? NO_ROW : parkedFacts.findParkedRow(record.getHash());
     if (row == NO_ROW) {
       return;
@@ -151,7 +151,7 @@ final class StaleFacts {
       if (tasks.hasChangedDefinition(reads)) {
         parkedFacts.recordUnblocking(row);
       }
-      queueRow(row, record, suspectHash, StatusRows.FAILED);
+      queueRow(row, record, changedKeyHint, StatusRows.FAILED);
     }
   }
 
@@ -172,9 +172,9 @@ final class StaleFacts {
     }
   }
 
-  private void queueRow(int row, RecordView record, long suspectHash, int clearedFlags) {
+  private void queueRow(int row, RecordView record, long changedKeyHint, int clearedFlags) {
     backlog.setFlags(row, rows.getFlags(row) & ~clearedFlags);
-    backlog.queueRow(row, createRank(record, findCause(record, suspectHash), false));
+    backlog.queueRow(row, createRank(record, findCause(record, changedKeyHint), false));
     tasks.publishStatus(record.getHash());
   }
 
@@ -203,13 +203,13 @@ final class StaleFacts {
     return loadFact(row);
   }
 
-  private void addFact(RecordView record, long suspectHash) {
-    Cause cause = findCause(record, suspectHash);
+  private void addFact(RecordView record, long changedKeyHint) {
+    Cause cause = findCause(record, changedKeyHint);
     FunctionState function = functions.selectFunction(record.getFunction(), record.getHash());
     long now = term.loop().getNanoTime();
     int flags = record.hasStaleMark() ? computeOutcomeFlags(RunOutcomes.getOutcome(record)) : 0;
     flags |= Task.isMarked(record) ? StatusRows.MARKED : 0;
-    if (!record.hasValue() && suspectHash != StaleFinder.DEFINITION_KEY) {
+    if (!record.hasValue() && changedKeyHint != StaleFinder.DEFINITION_KEY) {
       flags |= StatusRows.UNLOGGED_RUNS;
     }
     if (tasks.isAwaited(record.getHash())
@@ -232,12 +232,12 @@ final class StaleFacts {
     return StatusRows.HAS_ATTEMPT | (isFailed ? StatusRows.FAILED : 0);
   }
 
-  private Cause findCause(RecordView record, long suspectHash) {
+  private Cause findCause(RecordView record, long changedKeyHint) {
     // The reverse index also yields facts that another key made stale.
     boolean isSharedCause =
-        suspectHash != StaleFinder.UNKNOWN_KEY && !CauseTable.isKey(suspectHash);
+        changedKeyHint != StaleFinder.UNKNOWN_KEY && !CauseTable.isKey(changedKeyHint);
     return causes.selectCause(
-        isSharedCause ? suspectHash : record.findCause(suspectHash, term.evidence()));
+        isSharedCause ? changedKeyHint : record.findCause(changedKeyHint, term.evidence()));
   }
 
   private Rank createRank(RecordView record, Cause cause, boolean isRetry) {

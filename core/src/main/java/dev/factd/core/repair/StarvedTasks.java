@@ -262,8 +262,8 @@ final class StarvedTasks {
     while (protections.size() < MAX_PROTECTED_COUNT && !unprotectedTasks.isEmpty()) {
       Task task = unprotectedTasks.getFirst();
       boolean isOverdue = now - task.getOrCreateHistory().firstMissNanos >= MAX_UNPROTECTED_NANOS;
-      boolean hasTurn = newCount++ <= leaseCount / LEASES_PER_NEW_PROTECTION;
-      if (!hasTurn && !isOverdue) {
+      boolean isScheduled = newCount++ <= leaseCount / LEASES_PER_NEW_PROTECTION;
+      if (!isScheduled && !isOverdue) {
         return;
       }
       if (!isOverdue) {
@@ -277,10 +277,10 @@ final class StarvedTasks {
       Protection protection = new Protection(now);
       unprotectedTasks.remove(task);
       protections.put(task, protection);
-      protection.isOverdue = !hasTurn;
-      protection.holdsWrites = !hasTurn;
-      protection.hasMissed = !hasTurn;
-      if (hasTurn) {
+      protection.isOverdue = !isScheduled;
+      protection.holdsWrites = !isScheduled;
+      protection.hasMissed = !isScheduled;
+      if (isScheduled) {
         givePriority(task, protection, now);
       }
     }

@@ -96,7 +96,7 @@ final class Task implements Repair {
   boolean mayHaveUnloggedRuns;
 
   /** While WAITING: the task has yet to confirm or merge what its inputs have reported. */
-  boolean isWaitUnsettled;
+  boolean needsWaitRecheck;
 
   /** The fact's latest record, from shortly before the task starts until it stops running. */
   @Nullable FactRecord record;

@@ -183,7 +183,7 @@ final class TaskStarter {
       tasks.backOff(task, SUSPECT_BACKOFF_COUNT);
     } else {
       queue.recordStart(function.getMeanComputeNanos());
-      leases.grant(task, record, computation, inputs, offer, now);
+      leases.grantLease(task, record, computation, inputs, offer, now);
     }
   }
 

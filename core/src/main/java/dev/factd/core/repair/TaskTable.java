@@ -375,7 +375,7 @@ final class TaskTable {
    */
   void recordFailedRun(Task task, Attempt attempt, String message, boolean areInputsOmitted) {
     attempt.closure = tracker.shareClosure(attempt.closure, true);
-    tracker.settleReads(task, attempt.closure, areInputsOmitted);
+    tracker.replaceReads(task, attempt.closure, areInputsOmitted);
     setFailure(task, message);
     outcomes.tryLogOutcome(task);
   }
@@ -400,7 +400,7 @@ final class TaskTable {
   }
 
   /** The lease of a fact without a value has ended without a commit. */
-  void recordUnsettledRun(Task task, Computation computation) {
+  void recordAbortedRun(Task task, Computation computation) {
     computation.addTo(closureBuilder);
     tracker.addReads(task, closureBuilder.takeClosure());
   }
@@ -521,7 +521,7 @@ final class TaskTable {
   }
 
   private void withdrawValue(Task task, long revision) {
-    // A failure that a task inherits waits for room in InputWaits.
+    // A failure that a task inherits waits for capacity in InputWaits.
     if (term.log()
         .reserveWithin(LogReservation.OtherLimit.LEASE)
         .withdrawFact(task.hash, revision)) {

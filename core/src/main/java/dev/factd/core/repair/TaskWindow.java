@@ -129,7 +129,7 @@ final class TaskWindow {
             && !task.attempt.hasCycleFailureReturned;
     if (task.isAwaited
         || hasUnconfirmedCycle
-        || (task.isWaitUnsettled && getFreeCount() > 0)
+        || (task.needsWaitRecheck && getFreeCount() > 0)
         || (task.history != null && task.history.isPinned(now))
         || (wait != null
             && wait.getBlocker().getStatus() == InputStatus.INPUT_STATUS_UNKNOWN
@@ -170,7 +170,7 @@ final class TaskWindow {
             case BACKOFF -> addRow(task, flags, State.BACKOFF, task.retryNanos);
             default -> addRow(task, flags, State.READY, 0);
           };
-    } else if (task.isWaitUnsettled) {
+    } else if (task.needsWaitRecheck) {
       // No change of the input's fingerprint would end this state.
       tasks.recordUnblocking(task);
       row = addRow(task, flags | StatusRows.UNLOGGED_RUNS, State.BACKOFF, now + MAX_IDLE_NANOS);

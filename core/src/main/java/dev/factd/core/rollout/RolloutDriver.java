@@ -72,8 +72,8 @@ public final class RolloutDriver {
   }
 
   public void tick() {
-    if (root.getSettledTerm() != term) {
-      term = root.getSettledTerm();
+    if (root.getStableTerm() != term) {
+      term = root.getStableTerm();
       runs.clear();
     }
     runs.keySet().retainAll(table.getRolloutFunctions());
@@ -108,7 +108,7 @@ public final class RolloutDriver {
   private void receiveReplies(String function, Run run, @Nullable List<ShardReply> replies) {
     run.isPolling = false;
     RootRecord row = table.findFunctionRecord(function);
-    if (root.getSettledTerm() != term
+    if (root.getStableTerm() != term
         || !run.equals(runs.get(function))
         || row == null
         || row.writtenRevision() != run.polledRevision) {

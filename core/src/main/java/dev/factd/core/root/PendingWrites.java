@@ -74,7 +74,7 @@ final class PendingWrites {
 
   void addWrite(LoggedWrite encoded, WriteCaller caller) {
     WriteRequest request = encoded.getRequest();
-    long identity = WriteHistory.identify(request.getId());
+    long identity = WriteHistory.hashWriteId(request.getId());
     Write write = writes.get(identity);
     if (write == null || write.callers.isEmpty()) {
       write = new Write(encoded, loop.getNanoTime());
@@ -90,7 +90,7 @@ final class PendingWrites {
   }
 
   void completeWrite(WriteId id, WriteResponse response) {
-    Write write = writes.isEmpty() ? null : writes.remove(WriteHistory.identify(id));
+    Write write = writes.isEmpty() ? null : writes.remove(WriteHistory.hashWriteId(id));
     if (write == null) {
       return;
     }
@@ -117,11 +117,11 @@ final class PendingWrites {
     for (Write write : listWritesToScan(now)) {
       long timeout = write.wasSent && isHealthy ? TIMEOUT_NANOS : UNSENT_TIMEOUT_NANOS;
       if (now - write.arrivalNanos > timeout || write.isCancelled()) {
-        writes.remove(WriteHistory.identify(write.getRequest().getId()));
+        writes.remove(WriteHistory.hashWriteId(write.getRequest().getId()));
         failWrite(write, "no root leader committed the write in time");
       } else if (now - write.resendNanos >= 0) {
         if (write.callers.isEmpty()) {
-          writes.remove(WriteHistory.identify(write.getRequest().getId()));
+          writes.remove(WriteHistory.hashWriteId(write.getRequest().getId()));
         } else if (now - write.arrivalNanos > UNSENT_TIMEOUT_NANOS
             && lacksPreviousWrite(write.getRequest())) {
           // It stays for a while without callers, so that its successors wait for its retry.
@@ -150,7 +150,7 @@ final class PendingWrites {
   private boolean lacksPreviousWrite(WriteRequest request) {
     return IntStream.range(0, request.getPreviousSequencesCount())
         .mapToObj(index -> WriteSequencer.getPreviousId(request, index))
-        .anyMatch(id -> !writes.containsKey(WriteHistory.identify(id)) && !hasResult.test(id));
+        .anyMatch(id -> !writes.containsKey(WriteHistory.hashWriteId(id)) && !hasResult.test(id));
   }
 
   private static void failWrite(Write write, String message) {

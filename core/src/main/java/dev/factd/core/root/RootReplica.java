@@ -166,7 +166,7 @@ public final class RootReplica implements StateMachine {
   }
 
   /** Returns the term if this replica leads and all entries of earlier terms are stable. */
-  public long getSettledTerm() {
+  public long getStableTerm() {
     return leader != null
             && state.layout.getGeneration() > 0
             && state.table.getRevision() >= leaderStartRevision

@@ -44,8 +44,8 @@ final class WriteHistory {
   }
 
   /** Identifies a write in this history and in the queues before it. */
-  static long identify(WriteId id) {
-    return combine(id.getClientId(), id.getSequence());
+  static long hashWriteId(WriteId id) {
+    return hashPair(id.getClientId(), id.getSequence());
   }
 
   @Nullable WriteResponse findResult(WriteId id) {
@@ -67,7 +67,7 @@ final class WriteHistory {
     if (!mayHaveLaterClaim(id)) {
       return false;
     }
-    long identity = combine(~id.getClientId(), keyHash);
+    long identity = hashPair(~id.getClientId(), keyHash);
     return results.hasLaterOldClaim(identity, id.getSequence())
         || claims.hasLaterClaim(identity, id.getSequence());
   }
@@ -78,7 +78,7 @@ final class WriteHistory {
       return false;
     }
     if (id.getOverlapsEarlierWrite()) {
-      long identity = combine(~id.getClientId(), keyHash);
+      long identity = hashPair(~id.getClientId(), keyHash);
       if (isBeforeFormatThree) {
         results.addOldClaim(identity, id.getSequence(), revision);
       } else {
@@ -125,17 +125,17 @@ final class WriteHistory {
     long[] identities = new long[changes.size() + request.getConditionsCount()];
     int index = 0;
     for (FlatChange change : changes) {
-      identities[index++] = combine(clientId ^ changedKeySalt, change.hash());
+      identities[index++] = hashPair(clientId ^ changedKeySalt, change.hash());
     }
     for (Condition condition : request.getConditionsList()) {
       identities[index++] =
-          combine(clientId ^ testedKeySalt, KeyHash.of(KeyHash.EVIDENCE, condition.getKey()));
+          hashPair(clientId ^ testedKeySalt, KeyHash.of(KeyHash.EVIDENCE, condition.getKey()));
     }
     return identities;
   }
 
   /** Equals the first half of MurmurHash3's 128 bits for these 16 bytes, and allocates nothing. */
-  static long combine(long first, long second) {
+  static long hashPair(long first, long second) {
     long low = Long.rotateLeft(first * MURMUR_FIRST_FACTOR, 31) * MURMUR_SECOND_FACTOR;
     low = Long.rotateLeft(low, 27) * 5 + 0x52DCE729;
     long high = Long.rotateLeft(second * MURMUR_SECOND_FACTOR, 33) * MURMUR_FIRST_FACTOR;

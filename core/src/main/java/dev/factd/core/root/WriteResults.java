@@ -100,14 +100,14 @@ final class WriteResults {
 
   private int findSlot(WriteId id) {
     long bit = getBit(id);
-    for (int slot = ring.findSlot(identifyBlock(id));
+    for (int slot = ring.findSlot(hashBlockId(id));
         slot != NO_SLOT && (ring.getField(slot, BLOCK_FIELD) & bit << BLOCK_SIZE) != 0;
         slot = findPreviousSlot(slot)) {
       if ((ring.getField(slot, BLOCK_FIELD) & bit) != 0) {
         return slot;
       }
     }
-    return oldEntryCount == 0 ? NO_SLOT : ring.findSlot(WriteHistory.identify(id));
+    return oldEntryCount == 0 ? NO_SLOT : ring.findSlot(WriteHistory.hashWriteId(id));
   }
 
   private int findPreviousSlot(int slot) {
@@ -115,8 +115,8 @@ final class WriteResults {
     return distance == 0 ? NO_SLOT : ring.findEarlierSlot(slot, distance);
   }
 
-  private static long identifyBlock(WriteId id) {
-    return WriteHistory.combine(
+  private static long hashBlockId(WriteId id) {
+    return WriteHistory.hashPair(
         id.getClientId() ^ BLOCK_SALT, Long.divideUnsigned(id.getSequence(), BLOCK_SIZE));
   }
 
@@ -133,14 +133,14 @@ final class WriteResults {
             ? response.getVersion() << FAILED_INDEX_SHIFT | KEPT_VERSION_FLAG
             : (long) response.getFailedIndex() << FAILED_INDEX_SHIFT | response.getOutcomeValue();
     if (formatVersion < 4) {
-      addEntry(WriteHistory.identify(id), response.getRevision(), result, 0);
+      addEntry(WriteHistory.hashWriteId(id), response.getRevision(), result, 0);
     } else {
       addToBlock(id, response.getRevision(), result);
     }
   }
 
   private void addToBlock(WriteId id, long revision, long result) {
-    long identity = identifyBlock(id);
+    long identity = hashBlockId(id);
     long bit = getBit(id);
     long knownBit = bit << BLOCK_SIZE;
     int newest = ring.findSlot(identity);

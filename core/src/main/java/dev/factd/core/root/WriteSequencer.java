@@ -27,7 +27,7 @@ final class WriteSequencer {
   /** {@code missingIndex} is the index of the first previous sequence that is not admitted. */
   private record DeferredWrite(LoggedWrite write, int missingIndex) {
     long getMissingIdentity() {
-      return WriteHistory.identify(getPreviousId(write.getRequest(), missingIndex));
+      return WriteHistory.hashWriteId(getPreviousId(write.getRequest(), missingIndex));
     }
 
     long countBytes() {
@@ -57,7 +57,7 @@ final class WriteSequencer {
 
   /** {@code write} replaces a deferred attempt, whose previous writes may have failed since. */
   void submitWrite(LoggedWrite write) {
-    long identity = WriteHistory.identify(write.getRequest().getId());
+    long identity = WriteHistory.hashWriteId(write.getRequest().getId());
     if (deferredWrites.containsKey(identity)) {
       removeDeferredWrite(identity);
     }
@@ -68,7 +68,7 @@ final class WriteSequencer {
 
   /** An earlier leader may have admitted the write. */
   void onWriteApplied(WriteId id) {
-    long identity = WriteHistory.identify(id);
+    long identity = WriteHistory.hashWriteId(id);
     queuedIdentities.remove(identity);
     resumeSuccessors(identity);
   }
@@ -78,7 +78,7 @@ final class WriteSequencer {
     WriteRequest request = write.getRequest();
     for (int index = firstIndex; index < request.getPreviousSequencesCount(); index++) {
       WriteId previousId = getPreviousId(request, index);
-      if (!queuedIdentities.contains(WriteHistory.identify(previousId))
+      if (!queuedIdentities.contains(WriteHistory.hashWriteId(previousId))
           && !hasResult.test(previousId)) {
         deferWrite(identity, new DeferredWrite(write, index));
         return false;

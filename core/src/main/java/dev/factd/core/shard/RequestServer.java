@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /** Dispatches the requests that nodes send to a shard leader. Runs on the shard loop. */
 final class RequestServer {
-  // Leaves room for the peer message around it.
+  // Leaves capacity for the peer message around it.
   private static final int MAX_EXPLAIN_BYTES = Limits.MAX_MESSAGE_BYTES - (1 << 20);
 
   private final ShardLeader leader;
@@ -99,7 +99,7 @@ final class RequestServer {
   }
 
   private ShardReply.Builder checkFunctions(FunctionQuery query) {
-    return leader.repairs.hasRoomForFunctions(query.getFunctionsList())
+    return leader.repairs.hasCapacityForFunctions(query.getFunctionsList())
         ? ShardReply.newBuilder()
         : createErrorReply(
             ErrorCode.ERROR_CODE_FAILED_PRECONDITION,

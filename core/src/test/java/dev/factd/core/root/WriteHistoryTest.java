@@ -32,7 +32,7 @@ class WriteHistoryTest {
       long first = random.nextLong() >> random.nextInt(64);
       long second = random.nextLong() >> random.nextInt(64);
 
-      assertThat(WriteHistory.combine(first, second))
+      assertThat(WriteHistory.hashPair(first, second))
           .isEqualTo(
               Hashing.murmur3_128().newHasher().putLong(first).putLong(second).hash().asLong());
     }

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * responses to requests that were already read exceed {@link #MAX_UNSENT_BYTES}, or {@link
  * #MAX_MERGED_BYTES} while the node's {@link ResponseBudget} is exhausted.
  *
- * <p>The senders of a <em>paced</em> stream wait for {@link #hasRoom}. Such a stream does not end
- * because of the node's budget, and its requests, which renew leases, are read until it is
+ * <p>The senders of a <em>paced</em> stream wait for {@link #hasCapacity}. Such a stream does not
+ * end because of the node's budget, and its requests, which renew leases, are read until it is
  * congested.
  */
 final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
@@ -181,7 +181,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   }
 
   @Override
-  public boolean hasRoom() {
+  public boolean hasCapacity() {
     return unsentByteCount.get() < MAX_MERGED_BYTES;
   }
 

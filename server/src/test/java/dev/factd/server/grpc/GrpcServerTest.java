@@ -465,13 +465,13 @@ final class GrpcServerTest {
       call.write(WorkRequest.getDefaultInstance());
     }
     await().atMost(Duration.ofSeconds(30)).until(() -> requestCount.get() == 6);
-    assertThat(workSink.join().hasRoom()).isFalse();
+    assertThat(workSink.join().hasCapacity()).isFalse();
 
     for (int index = 0; index < 32; index++) {
       call.read();
     }
 
-    assertThat(workSink.join().hasRoom()).isTrue();
+    assertThat(workSink.join().hasCapacity()).isTrue();
   }
 
   @Test

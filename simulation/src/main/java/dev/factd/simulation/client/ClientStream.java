@@ -25,7 +25,7 @@ public final class ClientStream<Q, R> {
   private Runnable closeHandler = () -> {};
   private boolean isClosed;
   private boolean isBlackholed;
-  private boolean hasRoom = true;
+  private boolean hasCapacity = true;
 
   public ClientStream(
       SimulatedCluster cluster,
@@ -42,8 +42,8 @@ public final class ClientStream<Q, R> {
           }
 
           @Override
-          public boolean hasRoom() {
-            return hasRoom;
+          public boolean hasCapacity() {
+            return hasCapacity;
           }
 
           @Override
@@ -80,9 +80,9 @@ public final class ClientStream<Q, R> {
     }
   }
 
-  /** While {@code hasRoom} is false, the node sees a client that has not read its responses. */
-  public void setHasRoom(boolean hasRoom) {
-    this.hasRoom = hasRoom;
+  /** While {@code hasCapacity} is false, the node sees a client that has not read its responses. */
+  public void setHasRoom(boolean hasCapacity) {
+    this.hasCapacity = hasCapacity;
   }
 
   /** Silently drops all messages. The node sees no close until the returned action runs. */

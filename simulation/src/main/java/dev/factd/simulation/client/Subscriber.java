@@ -65,8 +65,8 @@ public final class Subscriber {
   }
 
   /** Applies {@link ClientStream#setHasRoom} to the open streams. */
-  public void setHasRoom(boolean hasRoom) {
-    connections.forEach(connection -> connection.stream.setHasRoom(hasRoom));
+  public void setHasRoom(boolean hasCapacity) {
+    connections.forEach(connection -> connection.stream.setHasRoom(hasCapacity));
   }
 
   public void setAbsent(boolean isAbsent) {

@@ -575,8 +575,8 @@ public final class RecordingNode implements NodeApi {
       }
 
       @Override
-      public boolean hasRoom() {
-        return sink.hasRoom();
+      public boolean hasCapacity() {
+        return sink.hasCapacity();
       }
 
       @Override

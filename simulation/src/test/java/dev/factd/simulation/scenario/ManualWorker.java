@@ -84,8 +84,8 @@ final class ManualWorker {
     stream.sendRequest(WorkRequest.newBuilder().setSlotCount(slotCount).build());
   }
 
-  void setHasRoom(boolean hasRoom) {
-    stream.setHasRoom(hasRoom);
+  void setHasRoom(boolean hasCapacity) {
+    stream.setHasRoom(hasCapacity);
   }
 
   void reportStart(Job job) {

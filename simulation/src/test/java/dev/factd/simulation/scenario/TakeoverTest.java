@@ -169,7 +169,7 @@ class TakeoverTest {
   }
 
   @SeededTest
-  void survivorThatHasForgottenASettledTakeoverWaitsForThePartner(long seed) {
+  void survivorThatHasForgottenACompletedTakeoverWaitsForThePartner(long seed) {
     try (Fixture fixture = Fixture.start(seed)) {
       Disk oldDisk = fixture.getConsensus().copyDisk(fixture.survivorId);
       fixture.replaceFailedVoter();

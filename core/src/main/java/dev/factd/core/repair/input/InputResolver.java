@@ -209,7 +209,7 @@ public final class InputResolver {
 
   /**
    * Logs the closure's segments that this shard lacks. Returns false if {@code source} does too.
-   * {@code waitsForLog} if the source is still there once a full log has room.
+   * {@code waitsForLog} if the source is still there once a full log has capacity.
    */
   private boolean importSegments(Closure closure, SegmentStore.Source source, boolean waitsForLog) {
     if (closure.getSegmentCount() == 0) {

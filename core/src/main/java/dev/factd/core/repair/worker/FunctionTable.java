@@ -64,8 +64,8 @@ public final class FunctionTable {
     return version == function.getVersion() ? function : getFunction(function.getName(), version);
   }
 
-  /** Whether the limit leaves room for those of {@code names} that are new. */
-  public boolean hasRoomForFunctions(List<String> names) {
+  /** Whether the limit leaves capacity for those of {@code names} that are new. */
+  public boolean hasCapacityForFunctions(List<String> names) {
     long newCount = names.stream().filter(name -> !versionsByName.containsKey(name)).count();
     return newCount == 0 || versionsByName.size() + newCount <= Limits.MAX_FUNCTION_COUNT;
   }

@@ -52,7 +52,7 @@ final class WorkerAffinity {
     ringShardCount = 0;
   }
 
-  /** Call when no worker has room for a lease. */
+  /** Call when no worker has capacity for a lease. */
   void recordBacklog() {
     backlogTickCount = BACKLOG_TICK_COUNT;
   }

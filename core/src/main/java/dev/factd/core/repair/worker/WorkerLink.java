@@ -80,7 +80,7 @@ public final class WorkerLink {
   }
 
   /** Whether another lease fits into {@code windowCount} times the window. */
-  boolean hasRoom(int shardCount, int windowCount) {
+  boolean hasCapacity(int shardCount, int windowCount) {
     int slotCount = session.getSlotCount();
     return isAdmitted
         && !isSuspended

@@ -22,7 +22,7 @@ public final class WorkerPool {
   private final Consumer<FunctionState> onFunctionChange;
   private final Map<WorkerSession, WorkerLink> links = new LinkedHashMap<>();
   private final FunctionTable functions;
-  // Has every worker with room for a lease, in the order of their turns, and may have others.
+  // Has every worker with capacity for a lease, in the order of their turns, and may have others.
   private final SequencedSet<WorkerLink> candidates = new LinkedHashSet<>();
   private final LeaseBatches batches;
   private final WorkerAffinity affinity;
@@ -128,16 +128,16 @@ public final class WorkerPool {
     roundTripNanos += errorNanos < 0 ? errorNanos : errorNanos / 16;
   }
 
-  /** Returns the offer that should get the function's next lease, or null if none has room. */
+  /** Returns the offer that should get the function's next lease, or null if none has capacity. */
   public @Nullable Offer findOffer(FunctionState function, long now) {
     for (Iterator<WorkerLink> iterator = candidates.iterator(); iterator.hasNext(); ) {
       WorkerLink link = iterator.next();
-      if (link.isYielded || !link.hasRoom(shardCount.getAsInt(), 1)) {
+      if (link.isYielded || !link.hasCapacity(shardCount.getAsInt(), 1)) {
         iterator.remove();
         continue;
       }
       Offer offer = link.findUsableOffer(function, now);
-      if (offer != null && link.session.sink.hasRoom()) {
+      if (offer != null && link.session.sink.hasCapacity()) {
         return offer;
       }
     }
@@ -146,9 +146,9 @@ public final class WorkerPool {
   }
 
   /**
-   * Returns an offer for a lease that must not wait for room, and so may double a window. Retries
-   * visit every healthy worker, or every worker if none is, because the search starts after {@code
-   * failed}.
+   * Returns an offer for a lease that must not wait for capacity, and so may double a window.
+   * Retries visit every healthy worker, or every worker if none is, because the search starts after
+   * {@code failed}.
    */
   public @Nullable Offer findExtraOffer(FunctionState function, @Nullable Offer failed, long now) {
     List<Offer> offers = function.offers;
@@ -161,8 +161,8 @@ public final class WorkerPool {
       Offer offer = offers.get((startIndex + count) % offers.size());
       if (!offer.equals(failed)
           && (ignoresEjection || offer.isUsable(now))
-          && offer.getWorker().hasRoom(shardCount.getAsInt(), 2)
-          && offer.getSession().sink.hasRoom()) {
+          && offer.getWorker().hasCapacity(shardCount.getAsInt(), 2)
+          && offer.getSession().sink.hasCapacity()) {
         if (offer.isHealthy()) {
           return offer;
         }
