@@ -93,7 +93,7 @@ SOFAJRaft 1.4.1, Netty 4.2.21 and grpc-java (1.85.0-SNAPSHOT, as 1.85.1 had no s
 ## Compact records, commit validation and log retention
 
 A fourth reviewer, who wrote none of the code, read the changes since 47dea62 in `core`, `client`, `worker`, `raft` and the server's
-gRPC and runtime packages against DESIGN.md. No wrong VALID answer, lost write, lost notice or unsafe memory access was found.
+gRPC and runtime packages against the design's rules. No wrong VALID answer, lost write, lost notice or unsafe memory access was found.
 
 | Finding | Outcome |
 | --- | --- |
