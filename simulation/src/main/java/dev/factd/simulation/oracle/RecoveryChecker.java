@@ -108,7 +108,12 @@ public final class RecoveryChecker {
   /** After a late epoch, shards may have sent notices to a subscription that is deleted now. */
   public void recordResynchronization() {
     if (lateEpochNanos > 0) {
-      resynchronizedVersions.putAll(captureCrash().versions);
+      // A restore has cleared the known versions, but not the notices from before it.
+      captureCrash()
+          .versions
+          .forEach(
+              (key, version) ->
+                  resynchronizedVersions.put(key, Math.max(version, getVersionAtCrash(key))));
       history.revisionBeforeRecovery = history.getKnownRevision();
     }
   }
