@@ -198,32 +198,50 @@ public final class FaultInjector {
             node.getApi()
                 .getStatus()
                 .thenAccept(
-                    status -> {
-                      if (needsOperator(node.getNodeId(), status.getRoot().getRecoveryDetail())) {
-                        scheduler.schedule(
-                            0,
-                            () -> {
-                              cluster.crashNode(node.getNodeId());
-                              cluster.startNode(node.getNodeId(), true);
-                            });
-                      }
-                    });
+                    status -> handleWait(node.getNodeId(), status.getRoot().getRecoveryDetail()));
       }
     }
     scheduler.schedule(SECOND, this::admitEmptyNodes);
   }
 
-  private boolean needsOperator(int nodeId, String recoveryDetail) {
-    // A wait beside voters that have all caught up must end by itself, or the seed stalls.
-    if (reusedNodeIds.contains(nodeId) || haveOtherRootVotersCaughtUp(nodeId)) {
-      return false;
+  private void handleWait(int nodeId, String recoveryDetail) {
+    boolean lacksLayout = recoveryDetail.contains("this data directory is new");
+    boolean lacksAdmission =
+        recoveryDetail.contains("no current majority can admit")
+            && consensus.getSavedLayout(nodeId).getAwaitsAdmission();
+    if (reusedNodeIds.contains(nodeId) || !(lacksLayout || lacksAdmission)) {
+      return;
     }
-    return recoveryDetail.contains("this data directory is new")
-        || (recoveryDetail.contains("no current majority can admit")
-            && consensus.getSavedLayout(nodeId).getAwaitsAdmission());
+    // A wait beside voters that have all caught up must end by itself, or the seed stalls.
+    Set<Integer> voters = listRootVoters();
+    if (!haveOtherVotersCaughtUp(nodeId, voters)) {
+      restartWithTrustedDisk(nodeId);
+    } else if (lacksLayout && voters.size() == 2 && voters.remove(nodeId)) {
+      // Only a node that has passed a barrier sends the layout, and each barrier needs both voters.
+      var _ =
+          cluster
+              .getNode(voters.iterator().next())
+              .getApi()
+              .getTopology()
+              .whenComplete(
+                  (_, notJoinedError) -> {
+                    if (notJoinedError != null) {
+                      restartWithTrustedDisk(nodeId);
+                    }
+                  });
+    }
   }
 
-  private boolean haveOtherRootVotersCaughtUp(int nodeId) {
+  private void restartWithTrustedDisk(int nodeId) {
+    scheduler.schedule(
+        0,
+        () -> {
+          cluster.crashNode(nodeId);
+          cluster.startNode(nodeId, true);
+        });
+  }
+
+  private Set<Integer> listRootVoters() {
     Set<Integer> voters =
         new TreeSet<>(consensus.getCommittedMembers(SimulatedConsensus.ROOT_GROUP_ID).voters());
     // The rejoin rule counts the voters of the newest log, although that may be uncommitted.
@@ -231,6 +249,10 @@ public final class FaultInjector {
         .filter(replica -> replica.getGroupId() == SimulatedConsensus.ROOT_GROUP_ID)
         .max(Comparator.comparing(Replica::getLastPosition))
         .ifPresent(newest -> voters.addAll(newest.getMembership().listAllVoters()));
+    return voters;
+  }
+
+  private boolean haveOtherVotersCaughtUp(int nodeId, Set<Integer> voters) {
     return voters.size() > 1
         && voters.stream()
             .filter(id -> id != nodeId)
