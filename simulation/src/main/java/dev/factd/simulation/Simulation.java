@@ -35,6 +35,7 @@ public final class Simulation {
       int faultCount,
       int lostWriteCount,
       int stagedWriteCount,
+      int forwardedRequestCount,
       HistoryChecker.Coverage coverage) {}
 
   /** A large graph takes as long as dozens of small ones. */
@@ -45,6 +46,7 @@ public final class Simulation {
 
   static final int SMALL_HEAP_SEED_INTERVAL = 23;
   static final long FIRST_STAGED_WRITE_SEED = 24_000;
+  static final long FIRST_FORWARDING_SEED = 25_000;
   private static final int MAX_SHARD_COUNT_AFTER_SPLITS = 9;
 
   private static final List<RandomGraph.Shape> SMALL_SHAPES =
@@ -81,10 +83,7 @@ public final class Simulation {
   }
 
   private static Summary runCluster(Scheduler scheduler, long seed, boolean hasSmallHeap) {
-    boolean hasMembershipChanges = seed % 3 == 0;
-    ClusterSettings drawn = ClusterSettings.drawSettings(scheduler, hasMembershipChanges);
-    ClusterSettings settings =
-        hasOverlappingFailures(seed) ? drawn.resizeForOverlappingFailures() : drawn;
+    ClusterSettings settings = drawSettings(scheduler, seed);
     RandomGraph.Shape shape = hasSmallHeap ? RandomGraph.Shape.MEDIUM : drawShape(scheduler, seed);
     scheduler.trace(() -> settings + " " + shape);
     Catalog catalog = new Catalog();
@@ -100,6 +99,19 @@ public final class Simulation {
       checkStalledHistory(cluster, catalog, stall);
       throw stall;
     }
+  }
+
+  private static ClusterSettings drawSettings(Scheduler scheduler, long seed) {
+    ClusterSettings drawn =
+        ClusterSettings.drawSettings(scheduler, /* hasSpareNodes= */ seed % 3 == 0);
+    if (hasOverlappingFailures(seed)) {
+      return drawn.resizeForOverlappingFailures();
+    }
+    return hasForwarding(seed) ? drawn.resizeForForwarding(scheduler) : drawn;
+  }
+
+  static boolean hasForwarding(long seed) {
+    return seed >= FIRST_FORWARDING_SEED && seed % 29 == 7 && !hasOverlappingFailures(seed);
   }
 
   private static boolean hasSplits(long seed) {
@@ -218,6 +230,7 @@ public final class Simulation {
         faults.getFaultCount() + tolerableFaults.getFaultCount(),
         load.getLostWriteCount(),
         cluster.getHistory().countAppliedStages(),
+        cluster.getConsensus().getForwardedRequestCount(),
         coverage);
   }
 }

@@ -53,6 +53,16 @@ class SimulationTest {
   }
 
   @Test
+  void seedsWithManyRootLearnersForwardEntriesAndKeepEveryInvariant() {
+    assertThat(
+            LongStream.iterate(Simulation.FIRST_FORWARDING_SEED, seed -> seed + 1)
+                .filter(Simulation::hasForwarding)
+                .limit(6)
+                .map(seed -> Simulation.runSeed(seed, TraceLevel.NONE).forwardedRequestCount()))
+        .allMatch(forwardedRequestCount -> forwardedRequestCount > 0);
+  }
+
+  @Test
   void seedRepeatsExactly() {
     for (long seed = 1; seed <= 15; seed++) {
       assertThat(Simulation.runSeed(seed, TraceLevel.NONE))

@@ -86,12 +86,32 @@ public record ClusterSettings(
         raft);
   }
 
+  /** Returns a layout with more root learners than voters, so that the voters forward entries. */
+  public ClusterSettings resizeForForwarding(Scheduler scheduler) {
+    int nextReplicaCount = Math.max(3, replicaCount);
+    return new ClusterSettings(
+        2 * getMaxRootVoterCount(nextReplicaCount) + scheduler.getRandom().nextInt(1, 3),
+        spareNodeCount,
+        nextReplicaCount,
+        shardCount,
+        shardLoopCount,
+        outboxQuotaBytes,
+        sweepIntervalMillis,
+        deadNodeTimeoutMillis,
+        maxClockDrift,
+        raft);
+  }
+
   /**
    * Half of the large clusters keep three root voters, so that most of their nodes can be a
    * minority.
    */
   public int getMaxRootVoterCount() {
-    return replicaCount == 3 && shardCount % 2 == 1 ? 3 : 5;
+    return getMaxRootVoterCount(replicaCount);
+  }
+
+  private int getMaxRootVoterCount(int shardReplicaCount) {
+    return shardReplicaCount == 3 && shardCount % 2 == 1 ? 3 : 5;
   }
 
   public static NodeInfo createNodeInfo(int nodeId) {

@@ -14,6 +14,7 @@ import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.consensus.replica.OpenOptions;
 import dev.factd.consensus.replica.ReplicaLoop;
 import dev.factd.core.placement.PeerFilter;
+import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.simulation.runtime.Invariant;
 import dev.factd.simulation.runtime.Network;
@@ -52,6 +53,7 @@ public final class SimulatedConsensus {
   final Scheduler scheduler;
   final RaftSettings settings;
   final Network network;
+  int forwardedRequestCount;
   private final Map<Address, Replica> replicas = new LinkedHashMap<>();
   // The replicas that a running node has quarantined, and has not opened again.
   private final Set<Address> quarantinedAddresses = new HashSet<>();
@@ -222,11 +224,28 @@ public final class SimulatedConsensus {
     return result;
   }
 
+  /** A demoted replica counts like a voter, as it does for the node's readiness. */
   public boolean hasCaughtUpInAllGroups(int nodeId) {
     return groups.keySet().stream()
-        .filter(groupId -> getCommittedMembers(groupId).voters().contains(nodeId))
+        .filter(
+            groupId ->
+                getCommittedMembers(groupId).voters().contains(nodeId)
+                    || isDemotedShardReplica(nodeId, groupId))
         .map(groupId -> findReplica(nodeId, groupId))
         .allMatch(replica -> replica != null && replica.hasCaughtUp());
+  }
+
+  private boolean isDemotedShardReplica(int nodeId, int groupId) {
+    ClusterLayout layout = getSavedLayout(nodeId);
+    return groupId != ROOT_GROUP_ID
+        && groupId <= layout.getShardsCount()
+        && layout.getShards(LeaderDirectory.getShard(groupId)).getReplicasList().contains(nodeId)
+        && getCommittedMembers(groupId).voters().size() < layout.getReplicaCount();
+  }
+
+  /** Returns the number of requests that a voter has forwarded to a learner. */
+  public int getForwardedRequestCount() {
+    return forwardedRequestCount;
   }
 
   public boolean hasLog(int nodeId, int groupId) {

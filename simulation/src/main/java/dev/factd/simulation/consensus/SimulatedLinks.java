@@ -35,6 +35,7 @@ final class SimulatedLinks implements ReplicaNetwork {
     if (message instanceof RaftMessage.AppendRequest request) {
       sendBulk(nodeId, sumEntryBytes(request), handler);
     } else if (message instanceof RaftMessage.ForwardedAppend forwarded) {
+      consensus.forwardedRequestCount++;
       sendBulk(nodeId, sumEntryBytes(forwarded.request()), handler);
     } else if (message instanceof RaftMessage.ForwardOrder) {
       sendBulk(nodeId, 0, handler);
