@@ -93,6 +93,12 @@ class Operations:
     def delete(self, key: str) -> None:
         self._client.delete(key)
 
+    def delete_by_prefix(self, prefix: str) -> int:
+        return self._client.delete_by_prefix(prefix)
+
+    def delete_facts_by_prefix(self, prefix: str) -> int:
+        return self._client.delete_facts_by_prefix(prefix)
+
     def get(self, key: str) -> str | None:
         record = self._client.get(key)
         return record.value.decode() if record.version else None

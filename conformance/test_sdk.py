@@ -234,6 +234,22 @@ def test_bulk_calls_exceed_the_limit_of_one_request(sdk: Driver, name: str) -> N
     assert sorted(sdk.call("scan_facts", name)) == keys
 
 
+def test_delete_by_prefix_spans_batches_and_keeps_other_keys(sdk: Driver, name: str) -> None:
+    keys = [f"{name}/{index}" for index in range(5000)]
+    other_key = f"{name}-other"
+    sdk.call("publish", [*keys, other_key], 1)
+    sdk.call("define", name, dict.fromkeys([*keys, other_key], ""))
+
+    assert sdk.call("delete_by_prefix", f"{name}/") == len(keys)
+    assert sdk.call("scan_evidence", name) == {other_key: "1"}
+    assert sdk.call("delete_facts_by_prefix", f"{name}/") == len(keys)
+    assert sdk.call("scan_facts", name) == [other_key]
+    for operation in ["delete_by_prefix", "delete_facts_by_prefix"]:
+        assert sdk.call(operation, f"{name}/") == 0
+        with pytest.raises(DriverError, match=r"^Permanent.*prefix must not be empty"):
+            sdk.call(operation, "")
+
+
 def test_lookup_results_exceed_the_limit_of_one_message(sdk: Driver, name: str) -> None:
     start_worker(sdk, name)
     sdk.call("define", name, {name: f"pad:{MAX_VALUE_BYTES}"})

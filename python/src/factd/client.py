@@ -15,7 +15,7 @@ from factd._signals import run_close
 from factd._sources import wait_for_lsn
 from factd._writes import Writer
 from factd.consumer import NoticeConsumer
-from factd.errors import FactdError, PermanentError, RetryableError, create_unknown_outcome
+from factd.errors import FactdError, PermanentError, RetryableError, create_invalid_argument, create_unknown_outcome
 from factd.options import ClientOptions
 from factd.publisher import Publisher
 from factd.v1.cluster_pb2 import Topology
@@ -151,6 +151,34 @@ class Client:
 
     def delete(self, key: str) -> WriteResponse:
         return self.write([Change(delete_evidence=key)])
+
+    def delete_by_prefix(self, prefix: str) -> int:
+        """Delete the evidence records with a non-empty key prefix, and return their number.
+
+        This is not atomic, and is safe to repeat. The timeout applies to each batch. A record that is created
+        meanwhile may remain.
+        """
+        return self._delete_matches(prefix, (Change(delete_evidence=item.key) for item in self.scan_evidence(prefix)))
+
+    def delete_facts_by_prefix(self, prefix: str) -> int:
+        """Like `delete_by_prefix`, for facts."""
+        return self._delete_matches(
+            prefix, (Change(delete_fact=fact.definition.key) for fact in self.scan_facts(prefix))
+        )
+
+    def _delete_matches(self, prefix: str, deletes: Iterable[Change]) -> int:
+        if not prefix:
+            raise create_invalid_argument("prefix must not be empty")
+        deleted_count = 0
+        try:
+            for batch in split_into_batches(deletes, Change.ByteSize):
+                self.write(batch)
+                deleted_count += len(batch)
+        except FactdError as error:
+            if deleted_count == 0:
+                raise
+            raise create_unknown_outcome(f"at least {deleted_count} keys were deleted: {error}") from error
+        return deleted_count
 
     def get(self, key: str) -> EvidenceRecord:
         """Read an evidence record. An absent one has version 0."""

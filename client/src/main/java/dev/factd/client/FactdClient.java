@@ -142,6 +142,20 @@ public final class FactdClient implements AutoCloseable {
     return cluster.await(() -> asyncClient.delete(key));
   }
 
+  /**
+   * Deletes the evidence records with a non-empty key prefix, and returns their number. This is not
+   * atomic, and is safe to repeat. The timeout applies to each batch. A record that is created
+   * meanwhile may remain.
+   */
+  public long deleteByPrefix(String prefix) {
+    return PrefixDeleter.deleteEvidence(this, prefix);
+  }
+
+  /** Like {@link #deleteByPrefix}, for facts. */
+  public long deleteFactsByPrefix(String prefix) {
+    return PrefixDeleter.deleteFacts(this, prefix);
+  }
+
   /** Replaces or creates a definition. The fact and its dependents become stale. */
   public WriteResponse redefine(Definition definition) {
     return cluster.await(() -> asyncClient.redefine(definition));

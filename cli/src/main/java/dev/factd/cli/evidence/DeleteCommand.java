@@ -6,13 +6,9 @@ import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.Text;
 import dev.factd.cli.common.WriteCommand;
 import dev.factd.client.FactdClient;
-import dev.factd.client.FactdException;
 import dev.factd.protocol.Change;
-import dev.factd.protocol.EvidenceRecord;
-import dev.factd.protocol.WriteRequest;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +18,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "delete", description = "Delete evidence records or facts.")
 public final class DeleteCommand extends WriteCommand {
-  // With the longest keys, a batch is half of a request's limit.
-  private static final int BATCH_SIZE = 4096;
-
   @Parameters(arity = "0..*", paramLabel = "KEY", description = "The keys to delete, atomically.")
   private List<String> keys = new ArrayList<>();
 
@@ -59,12 +52,7 @@ public final class DeleteCommand extends WriteCommand {
     if (hasWriteOptions()) {
       throw CommandException.createInvalidInput("--prefix excludes --if, --max-hold and --wait");
     }
-    Iterator<String> matches =
-        isFact
-            ? Iterators.transform(
-                client.scanFacts(keyPrefix), fact -> fact.getDefinition().getKey())
-            : Iterators.transform(client.scanEvidence(keyPrefix), EvidenceRecord::getKey);
-    long count = isDryRun ? Iterators.size(matches) : deleteKeys(client, matches);
+    long count = isDryRun ? countKeys(client, keyPrefix) : deleteKeys(client, keyPrefix);
     printResult(
         (isDryRun ? "would delete " : "deleted ")
             + Text.formatCount(count)
@@ -73,25 +61,12 @@ public final class DeleteCommand extends WriteCommand {
     return ExitStatus.OK;
   }
 
-  private long deleteKeys(FactdClient client, Iterator<String> matches) {
-    long count = 0;
-    try {
-      for (Iterator<List<String>> batches = Iterators.partition(matches, BATCH_SIZE);
-          batches.hasNext(); ) {
-        List<Change> deletes = batches.next().stream().map(this::createDelete).toList();
-        client.write(WriteRequest.newBuilder().addAllChanges(deletes).build());
-        count += deletes.size();
-      }
-    } catch (FactdException e) {
-      if (count == 0) {
-        throw e;
-      }
-      throw new CommandException(
-          ExitStatus.OUTCOME_UNKNOWN,
-          "At least %s keys were deleted; repeat the command for the rest: %s"
-              .formatted(Text.formatCount(count), e.getMessage()));
-    }
-    return count;
+  private long countKeys(FactdClient client, String keyPrefix) {
+    return Iterators.size(isFact ? client.scanFacts(keyPrefix) : client.scanEvidence(keyPrefix));
+  }
+
+  private long deleteKeys(FactdClient client, String keyPrefix) {
+    return isFact ? client.deleteFactsByPrefix(keyPrefix) : client.deleteByPrefix(keyPrefix);
   }
 
   @Override

@@ -124,6 +124,8 @@ public final class JavaDriver {
       case "compare_and_set" ->
           client.compareAndSet(name, call.path(2).asLong(), toBytes(call.path(3))).getOutcome()
               == WriteOutcome.WRITE_OUTCOME_APPLIED;
+      case "delete_by_prefix" -> client.deleteByPrefix(name);
+      case "delete_facts_by_prefix" -> client.deleteFactsByPrefix(name);
       case "get" -> {
         EvidenceRecord record = client.get(name);
         yield record.getVersion() == 0 ? null : record.getValue().toStringUtf8();
