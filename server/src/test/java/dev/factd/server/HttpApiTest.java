@@ -146,6 +146,54 @@ final class HttpApiTest {
   }
 
   @Test
+  void expiresEvidenceAndReturnsAStaleValueUpToAnAge() throws Exception {
+    sendJson(200, "PUT", "/v1/evidence/feed", "1");
+    sendJson(200, "PUT", "/v1/facts/aged", "{'function':'aged','parameters':'feed'}");
+    try (Worker _ =
+        Worker.builder(cluster.createClientOptions())
+            .register("aged", context -> context.readEvidence("feed").orElseThrow())
+            .start()) {
+      assertThat(sendJson(200, "GET", "/v1/facts/aged?wait_ms=60000", "").get("value").asText())
+          .isEqualTo("1");
+    }
+
+    sendJson(200, "PUT", "/v1/evidence/feed?ttl_ms=1000", "1");
+    TestCluster.createWait().untilAsserted(() -> sendJson(404, "GET", "/v1/evidence/feed", ""));
+
+    JsonNode result = sendJson(200, "GET", "/v1/facts/aged?max_stale_age_ms=86400000", "");
+    assertThat(result.get("status").asText()).isEqualTo("STALE");
+    assertThat(result.get("stale_value").asText()).isEqualTo("1");
+    assertThat(result.has("stale_age_ms")).isTrue();
+    TestCluster.createWait()
+        .until(
+            () ->
+                !sendJson(200, "GET", "/v1/facts/aged?max_stale_age_ms=1", "").has("stale_value"));
+    sendJson(200, "DELETE", "/v1/facts/aged", "");
+  }
+
+  @Test
+  void listsFunctionsAndWorkersAndChangesARollout() throws Exception {
+    TestCluster.createWait()
+        .untilAsserted(
+            () -> {
+              assertThat(sendJson(200, "GET", "/v1/functions", "").findValuesAsText("function"))
+                  .contains("copy");
+              assertThat(sendJson(200, "GET", "/v1/workers", "").findValuesAsText("function"))
+                  .contains("copy");
+            });
+    String change = "{'changes':[{'change_rollout':{'function':'rolled',%s}}]}";
+
+    sendJson(200, "POST", "/v1/write", change.formatted("'version':2,'percent':50"));
+    assertThat(sendJson(200, "GET", "/v1/rollouts/rolled", "").get("target_percent").asDouble())
+        .isEqualTo(50);
+
+    sendJson(200, "POST", "/v1/write", change.formatted("'action':'ABORT'"));
+    assertThat(sendJson(200, "GET", "/v1/rollouts/rolled", "").get("state").asText())
+        .isEqualTo("ABORTED");
+    sendJson(409, "POST", "/v1/write", change.formatted("'action':'RESUME'"));
+  }
+
+  @Test
   void repeatsTheNoticesOfAllShardsUntilTheyAreAcknowledged() throws Exception {
     HttpResponse<String> refusal =
         cluster.sendRequest(cluster.createRequest(0, "GET", "/v1/notices/audit", ""));
