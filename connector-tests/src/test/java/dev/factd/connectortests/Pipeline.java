@@ -6,6 +6,7 @@ import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import dev.factd.client.FactdClient;
 import dev.factd.launcher.JavaProcess;
+import dev.factd.launcher.JvmProfile;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.InputKey;
@@ -119,6 +120,7 @@ final class Pipeline implements AutoCloseable {
   private JavaProcess startCommand(String... arguments) throws IOException {
     return startProcess(
         createProcess(arguments[0], "dev.factd.cli.Main")
+            .setProfile(JvmProfile.CONNECTOR)
             .addArguments(arguments)
             .addArguments("--endpoints=" + endpoints));
   }

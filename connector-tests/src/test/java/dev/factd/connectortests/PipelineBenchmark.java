@@ -29,6 +29,7 @@ import org.HdrHistogram.Histogram;
 final class PipelineBenchmark {
   private static final int RATE_COUNT = 100;
   private static final int WRITER_COUNT = 32;
+  private static final int BACKLOG_NOTICE_COUNT = 3_000_000;
   private static final int WARMUP_SECONDS = 5;
   private static final int MEASURED_SECONDS = 15;
 
@@ -125,14 +126,19 @@ final class PipelineBenchmark {
     JavaProcess sink = pipeline.startSink();
     measureRecords("current state", 0, rowCount);
     sink.stop(TIMEOUT);
-    int roundCount = 3;
+    int roundCount = Math.ceilDiv(BACKLOG_NOTICE_COUNT, rowCount);
     for (int round = 0; round < roundCount; round++) {
       pipeline.postgres.executeSql("UPDATE rates SET rate = rate + 1");
       waitForRepairs();
     }
     long startCount = reader.countOffsets();
-    pipeline.startSink();
+    sink = pipeline.startSink();
     measureRecords("notices", startCount, (long) roundCount * rowCount);
+    System.out.printf(
+        Locale.ROOT,
+        "sink: %.1f CPU s, peak RSS %d MiB%n",
+        sink.getCpuSeconds(),
+        sink.getPeakRssBytes() >> 20);
   }
 
   private void measureRecords(String name, long startCount, long recordCount) {

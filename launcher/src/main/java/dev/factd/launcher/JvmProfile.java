@@ -14,7 +14,9 @@ public enum JvmProfile {
   /** A server node. The environment variable FACTD_JAVA_OPTIONS adds options. */
   NODE("node.options"),
   /** A worker, subscriber or load generator. */
-  CLIENT("client.options");
+  CLIENT("client.options"),
+  /** A source or sink. */
+  CONNECTOR("connector.options");
 
   private final String resourceName;
 
