@@ -1,8 +1,12 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.factd.client.ClientOptions;
 import dev.factd.worker.FactContext;
 import dev.factd.worker.Worker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -13,8 +17,13 @@ import java.util.zip.CRC32;
 
 /** Runs the programs that fact_graph.py describes. Its argument is the endpoints. */
 public class ModelWorker {
-  public static void main(String[] arguments) throws InterruptedException {
-    Worker.Builder builder = Worker.builder(arguments[0]).slots(32);
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    ClientOptions options = ClientOptions.of(arguments[0]);
+    if (System.getenv("FACTD_CA_FILE") instanceof String caFile) {
+      String token = Files.readString(Path.of(System.getenv("FACTD_TOKEN_FILE"))).strip();
+      options = options.withCaFile(Path.of(caFile)).withToken(token);
+    }
+    Worker.Builder builder = Worker.builder(options).slots(32);
     builder.register("join", context -> ByteString.copyFromUtf8(runProgram(context)));
     for (String function : List.of("fa", "fb", "parity")) {
       for (int version : List.of(1, 2, 3)) {

@@ -14,10 +14,7 @@ def run_blocked_waits(cluster: LocalCluster, generator: random.Random, duration_
     cluster.start_all_nodes(is_founding=True)
     cluster.start_java("ModelWorker", cluster.endpoints)
     client = cluster.create_client()
-    node_clients = [
-        cluster.cleanup.enter_context(factd.Client(factd.ClientOptions(cluster.get_endpoint(node_id), timeout_s=90)))
-        for node_id in cluster.node_ids
-    ]
+    node_clients = [cluster.create_client(node_id) for node_id in cluster.node_ids]
     # These stay FAILED or blocked, and are retried. They must delay no wait.
     client.put("invalid", b"fail")
     for index in range(60):

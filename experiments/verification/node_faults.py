@@ -4,9 +4,12 @@ import random
 import signal
 import time
 
-from local_cluster import LocalCluster, Process
+from local_cluster import ZONE_COUNT, LocalCluster, Process
 
-FAULTS = ["kill", "wipe", "pause", "partition", "delay", "slow_disk", "split", "restart_all"]
+DEFAULT_FAULTS = ["kill", "wipe", "pause", "partition", "delay", "slow_disk", "split", "restart_all"]
+FAULTS = [*DEFAULT_FAULTS, "kill_zone", "partition_zone", "rolling_restart", "rolling_upgrade", "renew_certificates"]
+# Each group demotes a node after 7 s of silence.
+_ZONE_OUTAGE_S = 10
 
 
 def pause_process(process: Process, duration_s: float) -> None:
@@ -18,31 +21,81 @@ def pause_process(process: Process, duration_s: float) -> None:
 def inject_fault(cluster: LocalCluster, fault: str, node_id: int, shard_count: int) -> None:
     """Returns when the fault has ended and every node is ready."""
     print(time.strftime("%H:%M:%S"), "fault", fault, "on node", node_id)
-    if fault in ("kill", "wipe"):
-        cluster.kill_nodes([node_id], delete_data=fault == "wipe")
-        cluster.start_node(node_id)
-    elif fault == "restart_all":
-        cluster.kill_nodes(cluster.node_ids)
-        cluster.start_all_nodes()
-    elif fault == "pause":
-        pause_process(cluster.nodes[node_id], 2.5)
-    elif fault == "split":
-        cluster.run_command("split", "--shards", shard_count + 1, must_succeed=False)
-    else:
-        other_ids = [other_id for other_id in cluster.node_ids if other_id != node_id]
-        properties = {
-            "partition": f"drop_to={','.join(map(str, other_ids))}",
-            "delay": f"delay_ms=150\ndelay_to={other_ids[0]}",
-            "slow_disk": "sync_delay_ms=200",
-        }
-        cluster.set_fault_properties(node_id, properties[fault])
-        for other_id in other_ids if fault == "partition" else []:
-            cluster.set_fault_properties(other_id, f"drop_to={node_id}")
-        time.sleep(3)
-        for other_id in cluster.node_ids:
-            cluster.set_fault_properties(other_id, "")
+    cluster.fault_counts[fault] += 1
+    zone_node_ids = cluster.list_zone_nodes(node_id % ZONE_COUNT)
+    match fault:
+        case "kill" | "wipe":
+            cluster.kill_nodes([node_id], delete_data=fault == "wipe")
+            cluster.start_node(node_id)
+        case "kill_zone":
+            cluster.kill_nodes(zone_node_ids)
+            time.sleep(_ZONE_OUTAGE_S)
+            for zone_node_id in zone_node_ids:
+                cluster.start_node(zone_node_id)
+        case "restart_all":
+            cluster.kill_nodes(cluster.node_ids)
+            cluster.start_all_nodes()
+        case "rolling_restart":
+            _restart_nodes_in_turn(cluster)
+        case "rolling_upgrade":
+            _advance_upgrade(cluster)
+        case "renew_certificates":
+            cluster.generate_certificates()
+        case "pause":
+            pause_process(cluster.nodes[node_id], 2.5)
+        case "split":
+            cluster.run_command("split", "--shards", shard_count + 1, must_succeed=False)
+        case "partition":
+            _hold_properties(cluster, create_partition_properties(cluster, [node_id]), 3)
+        case "partition_zone":
+            _hold_properties(cluster, create_partition_properties(cluster, zone_node_ids), _ZONE_OUTAGE_S)
+        case "delay":
+            receiver_id = next(other_id for other_id in cluster.node_ids if other_id != node_id)
+            _hold_properties(cluster, {node_id: f"delay_ms=150\ndelay_to={receiver_id}"}, 3)
+        case "slow_disk":
+            _hold_properties(cluster, {node_id: "sync_delay_ms=200"}, 3)
+        case _:
+            raise ValueError(f"unknown fault {fault}")
     cluster.wait_until_ready()
 
 
 def inject_random_fault(cluster: LocalCluster, generator: random.Random, shard_count: int) -> None:
-    inject_fault(cluster, generator.choice(FAULTS), generator.choice(cluster.node_ids), shard_count)
+    """Draws each entry of cluster.options.faults once before any repeats."""
+    faults = cluster.options.faults
+    fault = min(
+        generator.sample(faults, len(faults)), key=lambda name: cluster.fault_counts[name] // faults.count(name)
+    )
+    inject_fault(cluster, fault, generator.choice(cluster.node_ids), shard_count)
+
+
+def create_partition_properties(cluster: LocalCluster, side: list[int]) -> dict[int, str]:
+    other_side = [node_id for node_id in cluster.node_ids if node_id not in side]
+    return {
+        node_id: f"drop_to={','.join(map(str, other_side if node_id in side else side))}"
+        for node_id in cluster.node_ids
+    }
+
+
+def _hold_properties(cluster: LocalCluster, properties_by_node: dict[int, str], duration_s: float) -> None:
+    for node_id, properties in properties_by_node.items():
+        cluster.set_fault_properties(node_id, properties)
+    time.sleep(duration_s)
+    for node_id in properties_by_node:
+        cluster.set_fault_properties(node_id, "")
+
+
+def _restart_nodes_in_turn(cluster: LocalCluster) -> None:
+    for node_id in cluster.node_ids:
+        cluster.nodes[node_id].terminate()
+        cluster.nodes[node_id].wait(timeout=60)
+        cluster.start_node(node_id)
+        cluster.wait_until_ready()
+
+
+def _advance_upgrade(cluster: LocalCluster) -> None:
+    """Successive calls upgrade all nodes, downgrade them, and upgrade and finalize. Later calls only restart them."""
+    step_number = cluster.fault_counts["rolling_upgrade"]
+    cluster.node_release = None if step_number == 2 else cluster.options.next_build
+    _restart_nodes_in_turn(cluster)
+    if step_number == 3:
+        cluster.run_command("upgrade", "finalize")

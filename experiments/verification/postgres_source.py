@@ -110,7 +110,7 @@ class PostgresPipeline:
 
     def run_load(self, duration_s: float) -> str:
         self._wait_for_source()
-        worker = factd.Worker([factd.Function("sum", _compute_sum)], self._cluster.endpoints)
+        worker = factd.Worker([factd.Function("sum", _compute_sum)], self._cluster.create_client_options())
         self._cluster.cleanup.enter_context(worker)
         self._client.subscribe("sums", "sum/", include_values=True)
         self._client.consume("sums", lambda batch: self._sums.extend(notice.value for notice in batch.notices))

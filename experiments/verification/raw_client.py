@@ -18,13 +18,21 @@ _CHANNEL_OPTIONS = [
 ]
 
 
+def _open_channel(cluster: LocalCluster, node_id: int) -> Any:
+    if cluster.ca_file is None:
+        return grpc.insecure_channel(cluster.get_endpoint(node_id), _CHANNEL_OPTIONS)
+    credentials = grpc.composite_channel_credentials(
+        grpc.ssl_channel_credentials(cluster.ca_file.read_bytes()), grpc.access_token_call_credentials(cluster.token)
+    )
+    return grpc.secure_channel(cluster.get_endpoint(node_id), credentials, _CHANNEL_OPTIONS)
+
+
 class RawClient:
     """Retries each call on a random node."""
 
     def __init__(self, cluster: LocalCluster) -> None:
         self._channels = [
-            cluster.cleanup.enter_context(grpc.insecure_channel(cluster.get_endpoint(node_id), _CHANNEL_OPTIONS))
-            for node_id in cluster.node_ids
+            cluster.cleanup.enter_context(_open_channel(cluster, node_id)) for node_id in cluster.node_ids
         ]
 
     def call(self, method: str, request: Any, response_type: Any) -> Any:

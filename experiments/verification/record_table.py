@@ -61,7 +61,7 @@ class RecordTable:
         return create_put(key, value) if value else evidence_pb2.Change(delete_evidence=key)
 
     def _check_node(self, node_id: int) -> None:
-        with factd.Client(factd.ClientOptions(self._cluster.get_endpoint(node_id), timeout_s=90)) as client:
+        with factd.Client(self._cluster.create_client_options(node_id)) as client:
             actual = {record.key: (record.version, record.value.decode()) for record in client.scan_evidence()}
         if actual != self._records:
             keys = [key for key in actual.keys() | self._records.keys() if actual.get(key) != self._records.get(key)]

@@ -13,8 +13,11 @@ from pathlib import Path
 
 from blocked_waits import run_blocked_waits
 from exact_model import ExactModel
+from forced_recovery import ForcedRecovery
+from freshness import run_freshness_load
 from kafka_sink import KafkaPipeline
-from local_cluster import LocalCluster
+from local_cluster import ClusterOptions, LocalCluster
+from node_faults import DEFAULT_FAULTS, FAULTS
 from postgres_source import PostgresPipeline
 from record_table import RecordTable
 from release_upgrade import ReleaseUpgrade
@@ -28,6 +31,10 @@ SCENARIOS: dict[str, Scenario] = {
     "writes": lambda cluster, generator, options: run_write_load(cluster, generator, options.duration),
     "records": lambda cluster, generator, options: RecordTable(cluster, generator).run_rounds(options.duration),
     "waits": lambda cluster, generator, options: run_blocked_waits(cluster, generator, options.duration),
+    "freshness": lambda cluster, generator, options: run_freshness_load(cluster, generator, options.duration),
+    "recovery": lambda cluster, generator, options: ForcedRecovery(cluster, generator, options.facts).run_rounds(
+        options.duration
+    ),
     "kafka": lambda cluster, generator, options: KafkaPipeline(cluster, generator).run_model(
         ExactModel(cluster, generator, options.facts), options.duration
     ),
@@ -48,7 +55,16 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--previous-release", type=Path, help="a built checkout or an unpacked archive, for upgrade")
     parser.add_argument("--base-port", type=int, default=os.environ.get("FACTD_BASE_PORT", "7400"), help="of 100")
     parser.add_argument("--server-flags", default="", help="further options of each node")
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=DEFAULT_FAULTS, help="the random node faults")
+    parser.add_argument("--tls", action="store_true", help="secures the cluster with TLS and tokens")
+    parser.add_argument(
+        "--next-build", type=Path, help="a built checkout with a higher feature level, for rolling_upgrade"
+    )
     options = parser.parse_args()
+    if "rolling_upgrade" in options.faults and not options.next_build:
+        parser.error("the fault rolling_upgrade needs --next-build")
+    if "renew_certificates" in options.faults and not options.tls:
+        parser.error("the fault renew_certificates needs --tls")
     missing_inputs = {
         "postgres": None if "POSTGRES_BIN" in os.environ else "POSTGRES_BIN",
         "upgrade": None if options.previous_release else "--previous-release",
@@ -69,7 +85,11 @@ def run_scenario(name: str, options: argparse.Namespace) -> bool:
     if options.seed % 2:
         server_flags += ["--snapshot-log-bytes", "262144", "--sweep-interval-ms", "1000"]
     directory = Path(tempfile.mkdtemp(prefix=f"factd-{name}-{options.seed}-"))
-    cluster = LocalCluster(directory, options.base_port, options.nodes, server_flags)
+    next_build = options.next_build and options.next_build.resolve()
+    cluster = LocalCluster(
+        directory,
+        ClusterOptions(options.base_port, options.nodes, server_flags, options.faults, options.tls, next_build),
+    )
     try:
         with cluster.cleanup:
             summary = SCENARIOS[name](cluster, generator, options)
@@ -79,7 +99,7 @@ def run_scenario(name: str, options: argparse.Namespace) -> bool:
         print(f"FAIL {name}, seed {options.seed}, files in {directory}: {' '.join(str(error).split())[:1000]}")
         return False
     shutil.rmtree(directory)
-    print(f"PASS {name}, seed {options.seed}: {summary}")
+    print(f"PASS {name}, seed {options.seed}: {summary}; faults {dict(cluster.fault_counts)}")
     return True
 
 
