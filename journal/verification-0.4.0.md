@@ -57,7 +57,7 @@ The three runs with `rule-03-relay-skips-barrier` found no violation, because a 
 
 ## Separate machines
 
-[Verification](../docs/verification.md#separate-machines) lists the faults. The first run had them in another order, without the empty disk and the HTTP clients.
+[The entry of 0.5.0](verification-0.5.0.md#separate-machines) lists the faults. The first run had them in another order, without the empty disk and the HTTP clients.
 
 | Commit | Seed | Operations checked | Violations | Converged |
 | --- | --- | --- | --- | --- |

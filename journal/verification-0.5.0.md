@@ -30,3 +30,22 @@ One cannot be dated, and its commit was refused. It may be [a pause after the le
 On `be91a698`, 5 of 11 histories were flagged: two for leases that were granted earlier, and three that timed out, whose last writes were not recorded.
 
 The last testers found three bugs, which are open: [explains](bugs/explain-logs-large-redefinitions.md), [a replacement](bugs/replace-beside-second-dead-node.md) and [a slow link](bugs/feed-resends-on-slow-link.md).
+
+The 30 runs of `factd verify` had 924 faults, 149 lasting faults, 32 overloads, 15 splits and 34 recovery procedures, and checked 24,917,918 operations.
+`factd verify` reported a violation for 22 of the mutations.
+
+## Separate machines
+
+Five servers of 4 cores, with `--snapshot-log-bytes 1048576`, ran `machine-faults.json` under these faults. A power loss drops all unsynced writes.
+
+| Time | Fault |
+| --- | --- |
+| 6 to 18 s | Two root voters are partitioned from the other three servers. |
+| 28 s | All servers lose power. |
+| 55 to 95 s | A root voter loses power, stays down, and returns with an empty disk. |
+| 70 s | A second root voter loses power, and restarts beside the dead one. |
+| 112 to 120 s | One disk is limited to 40 operations a second. Then all servers lose power. |
+
+One run on each of two builds had no violation and converged, with 10,390,238 and 11,742,259 operations checked.
+An HTTP client for each server also read one record and changed it by compare-and-set. No read was outdated, and no version was replaced twice.
+The three servers of the minority refused every request that began and ended between 8 and 18 s.

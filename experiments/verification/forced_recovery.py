@@ -77,8 +77,12 @@ class ForcedRecovery:
             check(not result.value or result.version > old_versions.get(key, 0), f"{key} has an old version: {result}")
         self._check_refusals()
         self._check_dropped_node_exits(self._random.choice(lost_ids))
+        self._client.subscribe("after_recovery")
         self._replace_nodes(lost_ids)
         self._write_change()
+        inject_fault(cluster, "split", survivor_ids[0], len(self._client.get_topology().shards))
+        self._client.subscribe("after_recovery")  # It raises if the split has interrupted the subscription.
+        self._client.unsubscribe("after_recovery")
         inject_fault(cluster, "wipe", survivor_ids[0], 0)
         self._wait_for_model()
 
