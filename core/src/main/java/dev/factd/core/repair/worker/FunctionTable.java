@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The functions that have a stale fact or a worker at a shard leader, with their versions. */
 public final class FunctionTable {
-  private static final long UNUSED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long UNUSED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final EvidenceTable evidence;
   private long checkedNanos;
@@ -75,7 +75,7 @@ public final class FunctionTable {
     return versionsByName.values().stream().flatMap(List::stream).filter(this::isReplaced).toList();
   }
 
-  /** Forgets the functions that nothing has used for 10 to 20 s, or near the limit, at once. */
+  /** Forgets the functions that nothing has used for 5 to 10 s, or near the limit, at once. */
   void removeUnusedFunctions(long now) {
     boolean isNearLimit = versionsByName.size() > Limits.MAX_FUNCTION_COUNT / 2;
     if (!isNearLimit && now - checkedNanos < UNUSED_TIMEOUT_NANOS) {
