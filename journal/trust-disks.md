@@ -29,6 +29,14 @@ Nine real processes had 27 shards and 27,000 facts, and one did not return. Thes
 | No root voter | 8 of 8, after 17 s | 11 s |
 | A root voter | None | 18 s |
 
+On 0.6.0, the original reproduction of this wait (nine nodes in three zones) had 9 of 27 shards without a leader, and all eight nodes ready. Every fact was VALID 11 s after the command.
+
+## Can an epoch be ahead of the clock?
+
+A restore takes its base version from the clock, so an epoch far ahead of it would let the restore reuse versions. Repeated commands once built up a lead of 9 s, and a node now refuses such a repetition.
+`Rejoin` also adds 1 s to a stored term, and has no such refusal. By reading, that lead cannot accumulate: a replica chooses a term once for each process, or after it has waited for 2 s, and the
+clock advances by more in between. So the lead stays below 1 s, in which an operator would have to stop the cluster, run `restore` and start new nodes. No test shows this.
+
 ## Rejected
 
 By argument only:

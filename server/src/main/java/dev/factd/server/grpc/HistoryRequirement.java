@@ -86,6 +86,6 @@ public record HistoryRequirement(long minEpoch, HistoryPosition position) {
     return "the cluster's history lacks revision "
         + position.revision()
         + " as the client has seen it: the data directories were rolled back. Put the current"
-        + " directories back, or accept the loss by starting one node once with --trust-disk";
+        + " directories back, or accept the loss by starting every node once with --trust-disk";
   }
 }
