@@ -60,7 +60,7 @@ class LocalCluster:
         self._environment = {name: value for name, value in os.environ.items() if not name.startswith("FACTD_")}
         self._environment["FACTD_ENDPOINTS"] = self.endpoints
         self._environment["FACTD_JAVA_OPTIONS"] = os.environ.get(
-            "FACTD_JAVA_OPTIONS", "-Xmx600m -XX:TieredStopAtLevel=1"
+            "FACTD_JAVA_OPTIONS", "-Xmx600m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4"
         )
         self.ca_file: Path | None = None
         self.token: str | None = None

@@ -36,9 +36,9 @@ def inject_fault(cluster: LocalCluster, fault: str, node_id: int, shard_count: i
             cluster.kill_nodes(cluster.node_ids)
             cluster.start_all_nodes()
         case "rolling_restart":
-            _restart_nodes_in_turn(cluster)
+            _restart_nodes_in_turn(cluster, cluster.node_ids)
         case "rolling_upgrade":
-            _advance_upgrade(cluster)
+            _upgrade_nodes(cluster, node_id)
         case "renew_certificates":
             cluster.generate_certificates()
         case "pause":
@@ -84,18 +84,21 @@ def _hold_properties(cluster: LocalCluster, properties_by_node: dict[int, str], 
         cluster.set_fault_properties(node_id, "")
 
 
-def _restart_nodes_in_turn(cluster: LocalCluster) -> None:
-    for node_id in cluster.node_ids:
+def _restart_nodes_in_turn(cluster: LocalCluster, node_ids: list[int]) -> None:
+    for node_id in node_ids:
         cluster.nodes[node_id].terminate()
         cluster.nodes[node_id].wait(timeout=60)
         cluster.start_node(node_id)
         cluster.wait_until_ready()
 
 
-def _advance_upgrade(cluster: LocalCluster) -> None:
-    """Successive calls upgrade all nodes, downgrade them, and upgrade and finalize. Later calls only restart them."""
-    step_number = cluster.fault_counts["rolling_upgrade"]
-    cluster.node_release = None if step_number == 2 else cluster.options.next_build
-    _restart_nodes_in_turn(cluster)
-    if step_number == 3:
+def _upgrade_nodes(cluster: LocalCluster, downgraded_id: int) -> None:
+    """Before the finalization, one node goes back and forward again. A later call only restarts the nodes."""
+    is_finalized = cluster.node_release is not None
+    cluster.node_release = cluster.options.next_build
+    _restart_nodes_in_turn(cluster, cluster.node_ids)
+    if not is_finalized:
+        for release in (None, cluster.options.next_build):
+            cluster.node_release = release
+            _restart_nodes_in_turn(cluster, [downgraded_id])
         cluster.run_command("upgrade", "finalize")

@@ -23,6 +23,7 @@ from next_release import build_next_release
 
 _PORTS_PER_JOB = 200
 _JOB_TIMEOUT_S = 900
+_NODE_JVM_OPTIONS = "-Xmx512m -XX:ActiveProcessorCount=4"
 _GRAY_FAULTS = "slow_node,slow_network,slow_receiver,slow_root_leader,cut_link,one_way_partition,stalled_disk,overload"
 _DISK_FAULTS = (
     "wipe_node,rollback_node,torn_log_tail,corrupt_log_entry,corrupt_snapshot,crash_in_snapshot_transfer,full_disk"
@@ -77,7 +78,7 @@ def list_jobs(options: argparse.Namespace) -> list[Job]:
         # The optimizing compiler doubles a run's CPU time, but can expose data races.
         variables = "" if index % 5 == 2 else "JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1 "
         report_file = shlex.quote(str(options.output_directory / f"verify-{seed}.json"))
-        command = f"{variables}FACTD_JAVA_OPTIONS=-Xmx512m bin/factd verify --seed {seed} --duration {options.duration}"
+        command = f"{variables}FACTD_JAVA_OPTIONS='{_NODE_JVM_OPTIONS}' bin/factd verify --seed {seed} --duration {options.duration}"
         command += f' --work-directory "$TMPDIR" --report {report_file} {_VERIFY_OPTIONS[index % len(_VERIFY_OPTIONS)]}'
         verify_jobs.append(Job(f"verify-{seed}", command))
     scenario_jobs = []
@@ -157,7 +158,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--first-seed", type=int, required=True, help="the first of 200 seeds")
     parser.add_argument("--next-build", type=resolve_path, required=True, help="as for run; it is built if missing")
     parser.add_argument("--jobs", type=int, default=4, help="the concurrent jobs; each needs about 3 cores")
-    parser.add_argument("--duration", type=int, default=70, help="the seconds of faults in each job")
+    parser.add_argument("--duration", type=int, default=80, help="the seconds of faults in each job")
     parser.add_argument("--verify-count", type=int, default=30, help="the runs of factd verify, at most 100")
     parser.add_argument(
         "--base-port", type=int, default=7400, help=f"the first of {_PORTS_PER_JOB} for each concurrent job"
