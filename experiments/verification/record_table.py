@@ -38,7 +38,18 @@ class RecordTable:
         inject_fault(self._cluster, "restart_all", 0, 0)
         for node_id in self._cluster.node_ids:
             self._check_node(node_id)
-        return f"{self._change_count} changes, {len(self._records)} records"
+        record_count = len(self._records)
+        self._delete_by_prefix(self._random.choice(["record/", "record/1"]))
+        return f"{self._change_count} changes, {record_count} records"
+
+    def _delete_by_prefix(self, prefix: str) -> None:
+        """The call scans the table from which it deletes, while a node fails."""
+        with ThreadPoolExecutor() as executor:
+            fault = executor.submit(inject_fault, self._cluster, "kill", self._random.choice(self._cluster.node_ids), 0)
+            self._client.delete_by_prefix(prefix)
+            fault.result()
+        self._records = {key: record for key, record in self._records.items() if not key.startswith(prefix)}
+        self._check_node(self._random.choice(self._cluster.node_ids))
 
     def _write_changes(self) -> None:
         indexes = self._random.sample(range(self._random.choice([20_000, _KEY_COUNT, _KEY_COUNT])), 8000)

@@ -78,7 +78,8 @@ def list_jobs(options: argparse.Namespace) -> list[Job]:
         # The optimizing compiler doubles a run's CPU time, but can expose data races.
         variables = "" if index % 5 == 2 else "JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1 "
         report_file = shlex.quote(str(options.output_directory / f"verify-{seed}.json"))
-        command = f"{variables}FACTD_JAVA_OPTIONS='{_NODE_JVM_OPTIONS}' bin/factd verify --seed {seed} --duration {options.duration}"
+        command = f"{variables}FACTD_JAVA_OPTIONS='{_NODE_JVM_OPTIONS}' bin/factd verify"
+        command += f" --seed {seed} --duration {options.duration}"
         command += f' --work-directory "$TMPDIR" --report {report_file} {_VERIFY_OPTIONS[index % len(_VERIFY_OPTIONS)]}'
         verify_jobs.append(Job(f"verify-{seed}", command))
     scenario_jobs = []
