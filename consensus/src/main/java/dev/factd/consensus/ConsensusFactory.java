@@ -23,6 +23,16 @@ public interface ConsensusFactory {
       StateMachine stateMachine,
       ReplicaLoop loop);
 
+  /**
+   * Starts to decode the stored snapshot of a group that is not open, without blocking. The next
+   * {@link #openGroup} uses the result if the replica still has the same snapshot. This changes no
+   * file and sends no message, so it is safe with an outdated layout. A factory may ignore it.
+   */
+  default void preloadSnapshot(int groupId, SnapshotPreloader preloader) {}
+
+  /** Frees the result of {@link #preloadSnapshot} for a group that will not be opened. */
+  default void discardPreloadedSnapshot(int groupId) {}
+
   /** Deletes, without blocking, any files of a replica that this run of the node has not opened. */
   void deleteGroup(int groupId);
 

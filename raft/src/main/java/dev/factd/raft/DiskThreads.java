@@ -27,6 +27,10 @@ final class DiskThreads implements AutoCloseable {
   /** Opens and deletes groups, and writes, verifies and loads snapshots. */
   final ThreadPoolExecutor background = createPool("disk-task-", 8);
 
+  /** Leaves two cores to the start of the root group, for which the shards wait. */
+  final ThreadPoolExecutor preloaders =
+      createPool("preload-", Math.clamp(Runtime.getRuntime().availableProcessors() - 2L, 1, 8));
+
   /** Every barrier depends on the root group, so it never queues behind shards. */
   ThreadPoolExecutor getWriters(int groupId) {
     return groupId == 0 ? rootWriter : shardWriters;
@@ -53,7 +57,14 @@ final class DiskThreads implements AutoCloseable {
   /** Drops later tasks, and does not wait for earlier ones. */
   @Override
   public void close() {
-    List.of(rootWriter, shardWriters, rootDownloader, shardDownloaders, readers, background)
+    List.of(
+            rootWriter,
+            shardWriters,
+            rootDownloader,
+            shardDownloaders,
+            readers,
+            background,
+            preloaders)
         .forEach(ThreadPoolExecutor::shutdown);
   }
 }

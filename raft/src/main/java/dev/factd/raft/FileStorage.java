@@ -16,6 +16,7 @@ import dev.factd.raft.storage.SupersededFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -42,6 +43,10 @@ final class FileStorage implements ReplicaStorage {
   private final AtomicReference<StateMachine.@Nullable Snapshot> waitingCapture =
       new AtomicReference<>();
 
+  /** A preloaded snapshot that has been neither installed nor discarded. */
+  private final AtomicReference<SnapshotPreloads.@Nullable Result> preloaded =
+      new AtomicReference<>();
+
   private volatile @Nullable OpenFiles files;
 
   /** {@code predecessor} completes when the group's previous replica has released the files. */
@@ -50,10 +55,13 @@ final class FileStorage implements ReplicaStorage {
       HostContext context,
       Executor loop,
       CompletableFuture<?> predecessor,
+      CompletableFuture<Optional<SnapshotPreloads.Result>> preload,
       Consumer<Throwable> errorHandler) {
     this.groupId = groupId;
     this.context = context;
-    this.predecessor = predecessor;
+    this.predecessor =
+        CompletableFuture.allOf(
+            predecessor, preload.thenAccept(result -> result.ifPresent(preloaded::set)));
     this.errorHandler = errorHandler;
     disk = new Disk(context.settings.isDiskFull(), errorHandler);
     tasks = new FileTasks(loop, errorHandler);
@@ -75,6 +83,10 @@ final class FileStorage implements ReplicaStorage {
                   storage,
                   new WriteQueue(storage.log(), context.threads.getWriters(groupId), errorHandler),
                   new SnapshotFiles(groupId, context, disk, storage.snapshots(), tasks));
+          SnapshotPreloads.Result result = preloaded.get();
+          if (result != null && !result.file().equals(storage.snapshots().getCurrent())) {
+            discardPreloadedSnapshot();
+          }
           StoredState state = StoredEntries.recoverState(storage);
           return () -> callback.accept(state, storage.hasDamagedCopy());
         };
@@ -190,12 +202,25 @@ final class FileStorage implements ReplicaStorage {
   @Override
   public void loadSnapshot(
       StateMachine stateMachine, Executor releaser, Consumer<Runnable> callback) {
+    // A replica loads its stored snapshot before it saves or downloads another.
+    SnapshotPreloads.Result result = preloaded.getAndSet(null);
+    if (result != null) {
+      tasks.runOnLoop(() -> callback.accept(() -> result.state().installInto(stateMachine)));
+      return;
+    }
     tasks.submitTask(
         context.threads.background,
         () -> {
           Runnable installation = getFiles().snapshots.readSnapshot(stateMachine, releaser);
           return () -> callback.accept(installation);
         });
+  }
+
+  private void discardPreloadedSnapshot() {
+    SnapshotPreloads.Result result = preloaded.getAndSet(null);
+    if (result != null) {
+      result.state().discard();
+    }
   }
 
   @Override
@@ -220,6 +245,7 @@ final class FileStorage implements ReplicaStorage {
   private void releaseFiles(boolean shouldDeleteFiles) {
     try {
       tasks.waitForRunningTasks();
+      discardPreloadedSnapshot();
       StateMachine.Snapshot capture = waitingCapture.getAndSet(null);
       if (capture != null) {
         context.savingReplicaCount.decrementAndGet();

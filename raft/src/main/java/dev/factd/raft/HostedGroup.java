@@ -13,6 +13,7 @@ import dev.factd.consensus.replica.ReplicaHost;
 import dev.factd.consensus.replica.ReplicaListener;
 import dev.factd.consensus.replica.ReplicaLoop;
 import dev.factd.consensus.replica.ReplicaOptions;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -37,11 +38,13 @@ final class HostedGroup implements ReplicaListener {
       HostContext context,
       GroupDefinition definition,
       ReplicaLoop loop,
-      CompletableFuture<?> predecessor) {
+      CompletableFuture<?> predecessor,
+      CompletableFuture<Optional<SnapshotPreloads.Result>> preload) {
     this.context = context;
     this.definition = definition;
     this.loop = loop;
-    storage = new FileStorage(definition.groupId(), context, loop, predecessor, this::fail);
+    storage =
+        new FileStorage(definition.groupId(), context, loop, predecessor, preload, this::fail);
     GroupNetwork network = new GroupNetwork(definition.groupId(), context);
     replica =
         new Replica(

@@ -3,6 +3,7 @@ package dev.factd.raft;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.SnapshotPreloader;
 import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
@@ -47,6 +48,7 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
 
   // Guarded by this.
   private final OpenOptions openOptions;
+  private final SnapshotPreloads preloads;
   private final Set<Integer> refoundableGroupIds = new HashSet<>();
   private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
   private boolean isClosed;
@@ -73,6 +75,7 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
             nodeId -> isNodeIgnored.test(nodeId),
             groups::size,
             fatalErrorHandler);
+    preloads = new SnapshotPreloads(dataDirectory, context.threads.preloaders);
     peers =
         new PeerMonitor(
             context, input -> groups.values().forEach(group -> group.submitInput(input)));
@@ -101,10 +104,27 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
             openOptions.takeNewGroupMark(groupId),
             refoundableGroupIds.remove(groupId));
     HostedGroup group =
-        new HostedGroup(context, definition, loop, previous == null ? deletion : previous.stop());
+        new HostedGroup(
+            context,
+            definition,
+            loop,
+            previous == null ? deletion : previous.stop(),
+            preloads.takePreload(groupId));
     group.start(openOptions.takeOverride(groupId, this::listStoredGroupIds), peers);
     groups.put(groupId, group);
     return group.getConsensusGroup();
+  }
+
+  @Override
+  public synchronized void preloadSnapshot(int groupId, SnapshotPreloader preloader) {
+    if (!isClosed && !groups.containsKey(groupId)) {
+      preloads.startPreload(groupId, preloader);
+    }
+  }
+
+  @Override
+  public synchronized void discardPreloadedSnapshot(int groupId) {
+    preloads.discardPreload(groupId);
   }
 
   @Override
@@ -127,6 +147,7 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
 
   private void queueRemoval(int groupId, boolean shouldKeepCopy) {
     openOptions.recordDeletion(groupId);
+    preloads.discardPreload(groupId);
     deletion =
         deletion.thenRunAsync(
             () -> removeFiles(groupId, shouldKeepCopy), context.threads.background);
@@ -193,6 +214,7 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
   public void close() {
     synchronized (this) {
       isClosed = true;
+      preloads.discardAll();
       deletion.join();
     }
     groups.values().stream().map(HostedGroup::stop).toList().forEach(CompletableFuture::join);

@@ -132,15 +132,19 @@ final class TestCluster implements AutoCloseable {
 
   void startNodes(int... nodeIds) throws IOException {
     for (int nodeId : nodeIds) {
-      TestNode node =
-          new TestNode(
-              clusterId, nodeId, addresses, getDataDirectory(nodeId), settings, fatalErrors::add);
-      node.transport.setHandler(
-          HostContext.CHANNEL,
-          (senderId, payload) ->
-              frameInterceptor.accept(ReceivedFrame.decode(senderId, node, payload)));
-      openGroup(nodeId, node);
+      openGroup(nodeId, createNode(nodeId));
     }
+  }
+
+  TestNode createNode(int nodeId) throws IOException {
+    TestNode node =
+        new TestNode(
+            clusterId, nodeId, addresses, getDataDirectory(nodeId), settings, fatalErrors::add);
+    node.transport.setHandler(
+        HostContext.CHANNEL,
+        (senderId, payload) ->
+            frameInterceptor.accept(ReceivedFrame.decode(senderId, node, payload)));
+    return node;
   }
 
   void openGroup(int nodeId, TestNode node) {

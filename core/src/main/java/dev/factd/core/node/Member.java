@@ -161,6 +161,9 @@ final class Member implements ShardHost, RootListener {
   void start() {
     nextHeartbeatNanos = loop.getNanoTime() + HEARTBEAT_INTERVAL_NANOS;
     adoptLayout(layout);
+    if (!isRemoved) {
+      replicas.preloadSnapshots();
+    }
     tick();
   }
 

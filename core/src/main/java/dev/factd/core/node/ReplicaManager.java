@@ -13,6 +13,7 @@ import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.Placement;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,7 @@ final class ReplicaManager {
   private int knownShardCount;
   private long knownGeneration;
   private List<Integer> unlistedShards = List.of();
+  private final List<Integer> preloadedShards = new ArrayList<>();
 
   /** Any thread may call {@code layoutSupplier}. */
   ReplicaManager(
@@ -52,6 +54,23 @@ final class ReplicaManager {
     this.directory = directory;
     this.layoutSupplier = layoutSupplier;
     this.random = random;
+  }
+
+  /**
+   * Decodes the snapshots of the replicas that the saved layout has on this node, while the root
+   * group loads and catches up. See journal/restart.md.
+   */
+  void preloadSnapshots() {
+    ClusterLayout layout = layoutSupplier.get();
+    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+      if (Layouts.listHosts(layout.getShards(shard)).contains(nodeId)) {
+        environment
+            .getConsensusFactory()
+            .preloadSnapshot(
+                LeaderDirectory.getGroupId(shard), ShardReplica.createPreloader(shard, host));
+        preloadedShards.add(shard);
+      }
+    }
   }
 
   /** Opens and deletes replicas. The layout must be at least as new as this run of the node. */
@@ -103,6 +122,12 @@ final class ReplicaManager {
     for (int shard = layout.getShardsCount(); shard < knownShardCount; shard++) {
       closeReplica(shard);
     }
+    for (int shard : preloadedShards) {
+      if (shards.getReplica(shard) == null) {
+        consensus.discardPreloadedSnapshot(LeaderDirectory.getGroupId(shard));
+      }
+    }
+    preloadedShards.clear();
     if (RecoveryEpoch.isBetween(0, layout.getGeneration())) {
       unlistedShards =
           consensus.listStoredGroupIds().stream()

@@ -5,9 +5,11 @@ import dev.factd.consensus.ConsensusFactory;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.SnapshotPreloader;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.api.NoticeLog;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.ShardEntry;
@@ -44,6 +46,18 @@ import org.jspecify.annotations.Nullable;
 public final class ShardReplica implements StateMachine {
   /** A target of {@code generation} that the voters equal as of {@code position}. */
   private record ReachedTarget(long generation, LogPosition position) {}
+
+  private record PreloadedStore(FactStore store) implements SnapshotPreloader.DecodedState {
+    @Override
+    public void installInto(StateMachine replica) {
+      ((ShardReplica) replica).replaceStore(store);
+    }
+
+    @Override
+    public void discard() {
+      store.destroy();
+    }
+  }
 
   private static final long NO_TERM = 0;
   private static final int COMPACTION_STEP_SIZE = 1024;
@@ -474,6 +488,19 @@ public final class ShardReplica implements StateMachine {
     FactStore loaded =
         FactStore.readSnapshot(input, host.getEvidence(), host.createNoticeLog(shard));
     return () -> replaceStore(loaded);
+  }
+
+  /** Returns a preloader for the replica of {@code shard} that {@code host} may open later. */
+  public static SnapshotPreloader createPreloader(int shard, ShardHost host) {
+    return input -> {
+      NoticeLog noticeLog = host.createNoticeLog(shard);
+      try {
+        return new PreloadedStore(FactStore.readSnapshot(input, host.getEvidence(), noticeLog));
+      } catch (IOException | RuntimeException e) {
+        noticeLog.destroy();
+        throw e;
+      }
+    };
   }
 
   private void replaceStore(FactStore next) {

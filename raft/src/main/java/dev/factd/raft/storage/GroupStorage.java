@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -126,6 +127,13 @@ public record GroupStorage(
     } catch (DamagedDataException _) {
       return false;
     }
+  }
+
+  /** Verifies and returns the newest snapshot of a closed replica, without changing any file. */
+  public static @Nullable SnapshotFile findSnapshot(Path dataDirectory, int groupId)
+      throws IOException {
+    Path directory = resolveGroup(dataDirectory, "groups", groupId).resolve("snapshot");
+    return Files.exists(directory) ? SnapshotDirectory.verifyNewestFile(directory) : null;
   }
 
   /** Returns whether {@link #quarantineGroup} has ever moved files of the group. */

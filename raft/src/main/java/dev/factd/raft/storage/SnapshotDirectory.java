@@ -33,10 +33,12 @@ public final class SnapshotDirectory {
     this.disk = disk;
     this.directory = directory;
     Disk.createDirectoriesDurably(directory);
+    current = verifyNewestFile(directory);
+  }
+
+  static @Nullable SnapshotFile verifyNewestFile(Path directory) throws IOException {
     List<Path> files = Disk.listFiles(directory, SNAPSHOT_PATTERN);
-    if (!files.isEmpty()) {
-      current = SnapshotFile.verify(files.getLast());
-    }
+    return files.isEmpty() ? null : SnapshotFile.verify(files.getLast());
   }
 
   public @Nullable SnapshotFile getCurrent() {

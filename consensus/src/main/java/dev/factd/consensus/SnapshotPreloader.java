@@ -1,0 +1,19 @@
+package dev.factd.consensus;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Decodes the stored snapshot of a replica that is not open yet. */
+public interface SnapshotPreloader {
+  /** Runs on a background thread, and must not touch any live state. */
+  DecodedState decodeSnapshot(InputStream input) throws IOException;
+
+  /** The content of a snapshot. At most one of its methods is called, once. */
+  interface DecodedState {
+    /** Stands for the result of {@link StateMachine#readSnapshot}. Runs on the group's loop. */
+    void installInto(StateMachine stateMachine);
+
+    /** Releases the state's resources. Any thread may call it. */
+    void discard();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.factd.raft;
+
+import dev.factd.consensus.SnapshotPreloader;
+import dev.factd.raft.storage.GroupStorage;
+import dev.factd.raft.storage.SnapshotFile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The snapshots that are decoded before their replicas open. It changes no file. The caller
+ * synchronizes its methods.
+ */
+final class SnapshotPreloads {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotPreloads.class);
+
+  /** {@code state} is the content of {@code file}, which may have been replaced since. */
+  record Result(SnapshotFile file, SnapshotPreloader.DecodedState state) {}
+
+  private record Preload(CompletableFuture<Optional<Result>> result, AtomicBoolean isCancelled) {}
+
+  private final Path dataDirectory;
+  private final Executor threads;
+  private final Map<Integer, Preload> preloads = new HashMap<>();
+  private CompletableFuture<Void> discarding = CompletableFuture.completedFuture(null);
+
+  SnapshotPreloads(Path dataDirectory, Executor threads) {
+    this.dataDirectory = dataDirectory;
+    this.threads = threads;
+  }
+
+  void startPreload(int groupId, SnapshotPreloader preloader) {
+    discardPreload(groupId);
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    CompletableFuture<Optional<Result>> result =
+        CompletableFuture.supplyAsync(() -> readSnapshot(groupId, preloader, isCancelled), threads)
+            .exceptionally(
+                error -> {
+                  // The replica reads the file again when it opens, and handles any damage.
+                  LOG.debug("Cannot preload the snapshot of group {}", groupId, error);
+                  return Optional.empty();
+                });
+    preloads.put(groupId, new Preload(result, isCancelled));
+  }
+
+  /** The caller must install or discard the result. */
+  CompletableFuture<Optional<Result>> takePreload(int groupId) {
+    Preload preload = preloads.remove(groupId);
+    return preload == null ? CompletableFuture.completedFuture(Optional.empty()) : preload.result;
+  }
+
+  void discardPreload(int groupId) {
+    Preload preload = preloads.remove(groupId);
+    if (preload != null) {
+      preload.isCancelled.set(true);
+      discarding =
+          CompletableFuture.allOf(
+              discarding,
+              preload.result.thenAccept(
+                  result -> result.ifPresent(unused -> unused.state.discard())));
+    }
+  }
+
+  /** Blocks until no discarded preload runs any more. */
+  void discardAll() {
+    List.copyOf(preloads.keySet()).forEach(this::discardPreload);
+    discarding.join();
+  }
+
+  private Optional<Result> readSnapshot(
+      int groupId, SnapshotPreloader preloader, AtomicBoolean isCancelled) {
+    try {
+      SnapshotFile file =
+          isCancelled.get() ? null : GroupStorage.findSnapshot(dataDirectory, groupId);
+      if (file == null) {
+        return Optional.empty();
+      }
+      try (InputStream input = new CancellableInput(file.openState(), isCancelled)) {
+        return Optional.of(new Result(file, preloader.decodeSnapshot(input)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static final class CancellableInput extends ProxyInputStream {
+    private final AtomicBoolean isCancelled;
+
+    CancellableInput(InputStream input, AtomicBoolean isCancelled) {
+      super(input);
+      this.isCancelled = isCancelled;
+    }
+
+    @Override
+    protected void beforeRead(int byteCount) throws IOException {
+      if (isCancelled.get()) {
+        throw new IOException("the preload was discarded");
+      }
+    }
+  }
+}
