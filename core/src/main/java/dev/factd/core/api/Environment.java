@@ -9,6 +9,7 @@ import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.PeerMessage;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 
 /** Everything outside the state machines of a node. The server and the simulation implement it. */
 public interface Environment {
@@ -96,6 +97,11 @@ public interface Environment {
   /** Returns the number of nodes that get barriers and root entries from one node. */
   default int getRelayFanout() {
     return DEFAULT_RELAY_FANOUT;
+  }
+
+  /** Returns the executor for work that has no shared state and may run on several cores. */
+  default Executor getBackgroundExecutor() {
+    return Runnable::run;
   }
 
   /** Returns a seed that differs between runs of the node. */

@@ -440,7 +440,8 @@ public final class FactStore {
     store.entryOrdinal = input.readLong();
     store.dictionary = Dictionary.readFrom(input);
     RecordTable.readRecords(input, store::addSegment);
-    RecordTable.readRecords(input, (hash, bytes) -> store.putFact(hash, bytes, 0, bytes.length));
+    RecordTable.readRecords(
+        input, (hash, buffer, length) -> store.putFact(hash, buffer, 0, length));
     store.outbox.readFrom(input);
     return store;
   }

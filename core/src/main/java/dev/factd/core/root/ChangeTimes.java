@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ChangeTimes(
     long previousVersion, long changedMillis, long burstPreviousVersion, long burstStartMillis) {
+  /** The number of varints in the encoding. */
+  static final int FIELD_COUNT = 4;
+
   /** A change after this long without one starts a burst. */
   private static final long QUIET_MILLIS = TimeUnit.MINUTES.toMillis(1);
 

@@ -10,10 +10,12 @@ import dev.factd.core.table.RecordTable;
 import dev.factd.protocol.ErrorCode;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 
 /** The storage of an {@link EvidenceTable}, which a snapshot replaces as a whole. */
 final class EvidenceRows {
@@ -49,8 +51,13 @@ final class EvidenceRows {
   SystemRecordIndex systemRecords = new SystemRecordIndex();
 
   EvidenceRows(int... expectedSizes) {
+    this(expectedSizes, Runnable::run);
+  }
+
+  /** {@code allocator} may run the allocations of large tables in parallel. */
+  EvidenceRows(int[] expectedSizes, Executor allocator) {
     for (int kind = 0; kind < KIND_COUNT; kind++) {
-      records[kind] = RecordTable.createStamped(expectedSizes[kind]);
+      records[kind] = RecordTable.createStamped(expectedSizes[kind], allocator);
     }
   }
 
@@ -92,8 +99,22 @@ final class EvidenceRows {
     writer.clear();
   }
 
+  /**
+   * Adds the row of a snapshot at the start of {@code buffer}. Requires that these rows have no
+   * reader yet, and no different row for {@code hash}.
+   */
+  void loadRow(long hash, byte[] buffer, int length) {
+    if (KeyHash.getKind(hash) == KeyHash.EVIDENCE && RootRecord.isPlainEvidence(buffer, length)) {
+      evidenceChanges.recordChange(hash, RootRecord.decodeVersion(buffer));
+      records[KeyHash.EVIDENCE].putUnshared(hash, buffer, length);
+    } else {
+      byte[] encoded = Arrays.copyOf(buffer, length);
+      put(hash, RootRecord.decode(encoded), encoded, length);
+    }
+  }
+
   /** The first {@code length} bytes of {@code encoded} are the encoding of {@code record}. */
-  void put(long hash, RootRecord record, byte[] encoded, int length) {
+  private void put(long hash, RootRecord record, byte[] encoded, int length) {
     int kind = KeyHash.getKind(hash);
     boolean wasTombstone = tombstoneCounts[kind] > 0 && (records[kind].getStamp(hash) & 1) != 0;
     boolean isTombstone = record.isTombstone(hash);

@@ -90,6 +90,27 @@ public record RootRecord(
         times);
   }
 
+  /**
+   * Returns whether the encoded evidence row at the start of {@code bytes} has a value, no deadline
+   * and no system key, so that only its table and the {@link ChangeFilter} record it.
+   */
+  static boolean isPlainEvidence(byte[] bytes, int length) {
+    int flags = bytes[Long.BYTES];
+    if ((flags & (IS_DELETED | HAS_DEADLINE)) != 0) {
+      return false;
+    }
+    int fieldCount =
+        Integer.bitCount(flags & (HAS_VALUE_VERSION | HAS_WRITTEN_REVISION | HAS_DELETED_REVISION))
+            + ((flags & HAS_CHANGE_TIMES) == 0 ? 0 : ChangeTimes.FIELD_COUNT);
+    // The length of the key follows the fields.
+    int keyOffset = ByteReader.skipVarintsAt(bytes, Long.BYTES + 1, fieldCount + 1);
+    return keyOffset < length && !SystemRecordIndex.hasSystemPrefix(bytes, keyOffset, length);
+  }
+
+  static long decodeVersion(byte[] bytes) {
+    return ByteReader.readLongAt(bytes, 0) >>> 1;
+  }
+
   /** Reads a row of a snapshot of formats 1 to 3. */
   static RootRecord decodeUnstamped(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes, 0);

@@ -68,6 +68,7 @@ public final class RootReplica implements StateMachine {
   private Set<Integer> survivorIds = Set.of();
   private List<Integer> acceptedLossShards = List.of();
   private Members members = new Members(List.of(), List.of());
+  private Executor allocator = Runnable::run;
   private long leaderStartRevision;
   private boolean isCaughtUp;
   private boolean isStartingEpoch;
@@ -122,6 +123,7 @@ public final class RootReplica implements StateMachine {
       Set<Integer> survivors,
       List<Integer> acceptedLossShards) {
     this.acceptedLossShards = acceptedLossShards;
+    allocator = environment.getBackgroundExecutor();
     initialLayout = layout;
     survivorIds = survivors;
     members = Layouts.getRootMembers(layout);
@@ -434,7 +436,8 @@ public final class RootReplica implements StateMachine {
                 releaser.execute(() -> releaseValuesBefore(revision));
               }
               return state.table.getRevision() < revision;
-            });
+            },
+            allocator);
     return () -> installSnapshot(contents);
   }
 

@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
@@ -100,13 +101,15 @@ final class RootSnapshot implements StateMachine.Snapshot {
   }
 
   static Contents read(InputStream stream) throws IOException {
-    return read(stream, _ -> true);
+    return read(stream, _ -> true, Runnable::run);
   }
 
   /**
    * The result has no rows and no history unless {@code needsRows} accepts the snapshot's revision.
+   * {@code allocator} prepares the memory of the rows.
    */
-  static Contents read(InputStream stream, LongPredicate needsRows) throws IOException {
+  static Contents read(InputStream stream, LongPredicate needsRows, Executor allocator)
+      throws IOException {
     DataInputStream input = new DataInputStream(stream);
     RootSnapshotHeader header =
         new MessageDecoder<>(RootSnapshotHeader.parser()).decodeDelimited(input);
@@ -117,17 +120,19 @@ final class RootSnapshot implements StateMachine.Snapshot {
     WriteHistory history =
         keepsRows ? WriteHistory.readFrom(input) : WriteHistory.skipEncoding(input);
     int[] rowCounts = {input.readInt(), input.readInt(), input.readInt()};
-    EvidenceRows rows = keepsRows ? new EvidenceRows(rowCounts) : new EvidenceRows(0, 0, 0);
+    EvidenceRows rows =
+        keepsRows ? new EvidenceRows(rowCounts, allocator) : new EvidenceRows(0, 0, 0);
     for (int kind = 0; kind < EvidenceRows.KIND_COUNT; kind++) {
-      RecordTable.readRecords(
-          input,
-          (hash, bytes) -> {
-            if (keepsRows && header.getHasStampedRows()) {
-              rows.put(hash, RootRecord.decode(bytes), bytes, bytes.length);
-            } else if (keepsRows) {
-              rows.put(hash, RootRecord.decodeUnstamped(bytes));
-            }
-          });
+      rows.records[kind].setAllocator(allocator);
+      if (!keepsRows) {
+        RecordTable.readRecords(input, (_, _, _) -> {});
+      } else if (header.getHasStampedRows()) {
+        RecordTable.readRecords(input, rows::loadRow);
+      } else {
+        RecordTable.readRecords(
+            input, (hash, bytes) -> rows.put(hash, RootRecord.decodeUnstamped(bytes)));
+      }
+      rows.records[kind].setAllocator(null);
     }
     rows.sortTombstones();
     List<FeedEntry> unstableEntries = new ArrayList<>();

@@ -58,6 +58,17 @@ public final class SystemRecordIndex {
     return Collections.unmodifiableSet(sourceNames);
   }
 
+  /** Whether the bytes in {@code [offset, endOffset)} start as a system key does. */
+  static boolean hasSystemPrefix(byte[] bytes, int offset, int endOffset) {
+    int index = 0;
+    while (index < SYSTEM_PREFIX.size()
+        && offset + index < endOffset
+        && bytes[offset + index] == SYSTEM_PREFIX.byteAt(index)) {
+      index++;
+    }
+    return index == SYSTEM_PREFIX.size();
+  }
+
   void indexRecord(RootRecord record) {
     if (!record.key().startsWith(SYSTEM_PREFIX)) {
       return;

@@ -6,7 +6,11 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.StampedLock;
 
 /**
@@ -80,13 +84,16 @@ public final class LongTable {
   private volatile boolean isEmpty = true;
 
   public LongTable(int expectedSize) {
-    this(expectedSize, false);
+    this(expectedSize, false, Runnable::run);
   }
 
-  /** With {@code hasStamps}, each hash has a second value, its <em>stamp</em>, which may be 0. */
-  LongTable(int expectedSize, boolean hasStamps) {
+  /**
+   * With {@code hasStamps}, each hash has a second value, its <em>stamp</em>, which may be 0.
+   * {@code allocator} allocates the partitions of a large table.
+   */
+  LongTable(int expectedSize, boolean hasStamps, Executor allocator) {
     layout = hasStamps ? Layout.STAMPED : Layout.PLAIN;
-    partitions = allocatePartitions(expectedSize);
+    partitions = allocatePartitions(expectedSize, allocator);
     partitionSizes = new int[partitions.length];
     memoryBytes = sumMemoryBytes(partitions);
   }
@@ -311,10 +318,18 @@ public final class LongTable {
     memoryBytes = sumMemoryBytes(arrays);
   }
 
-  private Partition[] allocatePartitions(int expectedSize) {
-    Partition[] arrays = new Partition[expectedSize > MAX_UNPARTITIONED_SIZE ? PARTITION_COUNT : 1];
-    Arrays.setAll(arrays, index -> allocatePartition(index, expectedSize / arrays.length));
-    return arrays;
+  private Partition[] allocatePartitions(int expectedSize, Executor allocator) {
+    if (expectedSize <= MAX_UNPARTITIONED_SIZE) {
+      return new Partition[] {allocatePartition(0, expectedSize)};
+    }
+    List<CompletableFuture<Partition>> allocations = new ArrayList<>();
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      int partition = index;
+      allocations.add(
+          CompletableFuture.supplyAsync(
+              () -> allocatePartition(partition, expectedSize / PARTITION_COUNT), allocator));
+    }
+    return allocations.stream().map(NativeMemory::waitForAllocation).toArray(Partition[]::new);
   }
 
   private Partition allocatePartition(int partition, int expectedSize) {

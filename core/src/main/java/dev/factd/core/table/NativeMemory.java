@@ -1,6 +1,8 @@
 package dev.factd.core.table;
 
 import java.lang.foreign.MemorySegment;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Access to off-heap memory by address, which saves the cache miss on a segment object. */
@@ -44,6 +46,18 @@ public final class NativeMemory {
     epoch.releasedMemory = memory;
     epoch.next = next;
     epoch = next;
+  }
+
+  /** Throws the {@link OutOfMemoryError} of another thread as if this one had allocated. */
+  static <T> T waitForAllocation(CompletableFuture<T> allocation) {
+    try {
+      return allocation.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw e;
+    }
   }
 
   /**

@@ -8,13 +8,17 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.ref.Reference;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,8 @@ final class RecordHeap {
   private static final int PAGE_BYTES = 1 << 16;
   private static final int MAX_PREFETCH_BYTES = 256;
   private static final int MAX_PAGES_PER_ALLOCATION = 256;
+  private static final int MIN_PREPARED_PAGE_COUNT = 16;
+  private static final int PREPARED_ALLOCATION_COUNT = 6;
   static final int MAX_CELL_BYTES = 8192;
 
   // A handle holds the length above this bit, and the address below it. A larger array
@@ -89,6 +95,8 @@ final class RecordHeap {
   private final SizeClass[] sizeClasses = new SizeClass[MAX_CELL_BYTES / 8 + 1];
   private final IntArrayList freeLargeIndexes = new IntArrayList();
   private volatile byte[][] largeArrays = new byte[4][];
+  private final Queue<CompletableFuture<Allocation>> preparedAllocations = new ArrayDeque<>();
+  private @Nullable Executor allocator;
   private int pageCount;
   private int largeCount;
   private long largeBytes;
@@ -101,6 +109,15 @@ final class RecordHeap {
 
   void setTight(boolean isTight) {
     slackDivisor = isTight ? TIGHT_SLACK_DIVISOR : SLACK_DIVISOR;
+  }
+
+  /**
+   * Until this is called with null, {@code executor} prepares the next allocations of a large heap.
+   * The page faults of new memory take longer than the copying of the records into it.
+   */
+  void setAllocator(@Nullable Executor executor) {
+    allocator = executor;
+    preparedAllocations.clear();
   }
 
   MemorySize getMemorySize() {
@@ -359,8 +376,7 @@ final class RecordHeap {
 
   private Page takeEmptyPage(int cellBytes) {
     if (emptyPages.isEmpty()) {
-      Allocation allocation =
-          new Allocation(Math.clamp(pageCount / (2 * slackDivisor), 1, MAX_PAGES_PER_ALLOCATION));
+      Allocation allocation = takeAllocation();
       allocations.add(allocation);
       int index = findFloorIndex(allocation.memory.address()) + 1;
       addresses.add(index, allocation.memory.address());
@@ -373,6 +389,18 @@ final class RecordHeap {
     page.unusedOffset = 0;
     page.freeOffset = -1;
     return page;
+  }
+
+  private Allocation takeAllocation() {
+    int count = Math.clamp(pageCount / (2 * slackDivisor), 1, MAX_PAGES_PER_ALLOCATION);
+    if (allocator == null || count < MIN_PREPARED_PAGE_COUNT) {
+      return new Allocation(count);
+    }
+    while (preparedAllocations.size() < PREPARED_ALLOCATION_COUNT) {
+      preparedAllocations.add(
+          CompletableFuture.supplyAsync(() -> new Allocation(count), allocator));
+    }
+    return NativeMemory.waitForAllocation(preparedAllocations.remove());
   }
 
   private long storeLarge(byte[] bytes) {

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,11 @@ public final class RecordTable {
     void acceptRecord(long hash, byte[] record);
   }
 
+  /** Like {@link RecordConsumer}, for a record at the start of a buffer that will be reused. */
+  public interface BufferConsumer {
+    void acceptRecord(long hash, byte[] buffer, int length);
+  }
+
   public RecordTable(int expectedSize) {
     this(new LongTable(expectedSize), 0);
   }
@@ -56,7 +62,17 @@ public final class RecordTable {
   }
 
   public static RecordTable createStamped(int expectedSize) {
-    return new RecordTable(new LongTable(expectedSize, true), Long.BYTES);
+    return createStamped(expectedSize, Runnable::run);
+  }
+
+  /** {@code allocator} may run the allocations of a large table in parallel. */
+  public static RecordTable createStamped(int expectedSize, Executor allocator) {
+    return new RecordTable(new LongTable(expectedSize, true, allocator), Long.BYTES);
+  }
+
+  /** See {@link RecordHeap#setAllocator}. */
+  public void setAllocator(@Nullable Executor allocator) {
+    heap.setAllocator(allocator);
   }
 
   /** Returns a table that keeps no record reachable. Nothing may read or change a record of it. */
@@ -240,15 +256,30 @@ public final class RecordTable {
     }
   }
 
+  /**
+   * Like {@link #put}, but with one search of the slots. Requires that the table has no reader and
+   * no open snapshot.
+   */
+  public void putUnshared(long hash, byte[] source, int length) {
+    long previousHandle = handles.put(hash, storeRecord(source, 0, length), readStamp(source, 0));
+    if (previousHandle != 0) {
+      heap.free(previousHandle);
+    }
+  }
+
+  private long storeRecord(byte[] source, int offset, int length) {
+    // A large array keeps its stamp, so that a read need not copy it.
+    int skippedBytes = length > RecordHeap.MAX_CELL_BYTES ? 0 : stampBytes;
+    return heap.store(source, offset + skippedBytes, length - skippedBytes);
+  }
+
   private long readStamp(byte[] source, int offset) {
     return stampBytes == 0 ? 0 : ByteReader.readLongAt(source, offset);
   }
 
   /** Stores a record in new memory. {@code handle} is that of the previous one, or 0. */
   private void replaceRecord(long hash, long handle, byte[] source, int offset, int length) {
-    // A large array keeps its stamp, so that a read need not copy it.
-    int skippedBytes = length > RecordHeap.MAX_CELL_BYTES ? 0 : stampBytes;
-    long newHandle = heap.store(source, offset + skippedBytes, length - skippedBytes);
+    long newHandle = storeRecord(source, offset, length);
     long lockStamp = handle == 0 ? 0 : freeLock.writeLock();
     handles.put(hash, newHandle, readStamp(source, offset));
     if (handle != 0) {
@@ -312,13 +343,30 @@ public final class RecordTable {
   /** Reads the records that {@link Snapshot#writeTo} wrote. */
   public static void readRecords(DataInputStream input, RecordConsumer consumer)
       throws IOException {
-    for (long hash = input.readLong(); hash != 0; hash = input.readLong()) {
+    readRecords(
+        input,
+        (hash, buffer, length) -> consumer.acceptRecord(hash, Arrays.copyOf(buffer, length)));
+  }
+
+  /** Reads the records that {@link Snapshot#writeTo} wrote, and allocates only for large ones. */
+  public static void readRecords(DataInputStream input, BufferConsumer consumer)
+      throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(RecordHeap.MAX_CELL_BYTES + Long.BYTES);
+    for (long hash = input.readLong(); hash != 0; ) {
       int length = input.readInt();
-      byte[] record = input.readNBytes(length);
-      if (length == 0 || record.length < length) {
-        throw new EOFException("a record has " + record.length + " of " + length + " bytes");
+      if (length > 0 && length <= RecordHeap.MAX_CELL_BYTES) {
+        // The next hash, or the final 0, comes with the same call.
+        input.readFully(buffer.array(), 0, length + Long.BYTES);
+        consumer.acceptRecord(hash, buffer.array(), length);
+        hash = buffer.getLong(length);
+      } else {
+        byte[] record = input.readNBytes(length);
+        if (length == 0 || record.length < length) {
+          throw new EOFException("a record has " + record.length + " of " + length + " bytes");
+        }
+        consumer.acceptRecord(hash, record, length);
+        hash = input.readLong();
       }
-      consumer.acceptRecord(hash, record);
     }
   }
 

@@ -181,7 +181,8 @@ class RootStateTest {
     }
 
     RootSnapshot.Contents contents =
-        RootSnapshot.read(new ByteArrayInputStream(output.toByteArray()), _ -> false);
+        RootSnapshot.read(
+            new ByteArrayInputStream(output.toByteArray()), _ -> false, Runnable::run);
 
     assertThat(contents.history().findResult(write.getId())).isNull();
     assertThat(contents.unstableEntries()).containsExactly(unstableEntry);

@@ -30,6 +30,8 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -193,6 +195,11 @@ public final class ServerEnvironment implements Environment {
             FileNoticeLog.DEFAULT_SEGMENT_BYTES),
         BufferedNoticeLog.DEFAULT_BUFFER_BYTES,
         freeNoticeBufferBytes);
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    return ForkJoinPool.commonPool();
   }
 
   @Override
