@@ -11,16 +11,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record ChangeTimes(
     long previousVersion, long changedMillis, long burstPreviousVersion, long burstStartMillis) {
-  /** The number of varints in the encoding. */
-  static final int FIELD_COUNT = 4;
-
   /** A change after this long without one starts a burst. */
   private static final long QUIET_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
   /** {@code previous} is the row that a change at {@code nowMillis} replaces. */
   static ChangeTimes recordChange(@Nullable RootRecord previous, long nowMillis) {
-    long version = previous == null ? 0 : previous.version();
-    ChangeTimes last = previous == null ? null : previous.changeTimes();
+    return previous == null
+        ? recordChange(0, null, nowMillis)
+        : recordChange(previous.version(), previous.changeTimes(), nowMillis);
+  }
+
+  /** The replaced row has {@code version} and the times {@code last}. */
+  static ChangeTimes recordChange(long version, @Nullable ChangeTimes last, long nowMillis) {
     return last == null
             || nowMillis - last.changedMillis >= QUIET_MILLIS
             || nowMillis < last.burstStartMillis

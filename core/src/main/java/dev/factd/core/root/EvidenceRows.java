@@ -46,6 +46,7 @@ final class EvidenceRows {
   // By kind. Excludes the queued tombstones whose keys have been written again.
   final int[] tombstoneCounts = new int[KIND_COUNT];
   private final ByteWriter writer = new ByteWriter();
+  private final PlainRow loadedRow = new PlainRow();
 
   boolean lacksValues;
   SystemRecordIndex systemRecords = new SystemRecordIndex();
@@ -104,8 +105,8 @@ final class EvidenceRows {
    * reader yet, and no different row for {@code hash}.
    */
   void loadRow(long hash, byte[] buffer, int length) {
-    if (KeyHash.getKind(hash) == KeyHash.EVIDENCE && RootRecord.isPlainEvidence(buffer, length)) {
-      evidenceChanges.recordChange(hash, RootRecord.decodeVersion(buffer));
+    if (KeyHash.getKind(hash) == KeyHash.EVIDENCE && loadedRow.wrapRow(buffer, length)) {
+      evidenceChanges.recordChange(hash, loadedRow.getVersion());
       records[KeyHash.EVIDENCE].putUnshared(hash, buffer, length);
     } else {
       byte[] encoded = Arrays.copyOf(buffer, length);

@@ -240,6 +240,17 @@ public final class EvidenceTable {
 
   void put(long hash, RootRecord record) {
     rows.put(hash, record);
+    recordChange(hash);
+  }
+
+  /** The key must have no row or a {@link PlainRow}, and the new one must be plain too. */
+  void putPlainRow(long hash, long version, byte[] source, int offset, int length) {
+    rows.evidenceChanges.recordChange(hash, version);
+    rows.records[KeyHash.EVIDENCE].put(hash, source, offset, length);
+    recordChange(hash);
+  }
+
+  private void recordChange(long hash) {
     recentChanges.setRelease((int) (changeCount.get() % RECENT_CHANGE_COUNT), hash);
     // A function has many entries, so its change voids the cached checks of closures.
     changeCount.setRelease(

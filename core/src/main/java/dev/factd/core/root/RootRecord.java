@@ -31,12 +31,12 @@ public record RootRecord(
     long deadlineMillis,
     @Nullable ChangeTimes changeTimes) {
   // A row has its stamp, these flags, the fields that they name, its key and its value.
-  private static final int IS_DELETED = 1;
-  private static final int HAS_VALUE_VERSION = 1 << 1;
-  private static final int HAS_WRITTEN_REVISION = 1 << 2;
-  private static final int HAS_DELETED_REVISION = 1 << 3;
-  private static final int HAS_DEADLINE = 1 << 4;
-  private static final int HAS_CHANGE_TIMES = 1 << 5;
+  static final int IS_DELETED = 1;
+  static final int HAS_VALUE_VERSION = 1 << 1;
+  static final int HAS_WRITTEN_REVISION = 1 << 2;
+  static final int HAS_DELETED_REVISION = 1 << 3;
+  static final int HAS_DEADLINE = 1 << 4;
+  static final int HAS_CHANGE_TIMES = 1 << 5;
 
   RootRecord(
       ByteString key,
@@ -88,27 +88,6 @@ public record RootRecord(
         deletedRevision,
         deadlineMillis,
         times);
-  }
-
-  /**
-   * Returns whether the encoded evidence row at the start of {@code bytes} has a value, no deadline
-   * and no system key, so that only its table and the {@link ChangeFilter} record it.
-   */
-  static boolean isPlainEvidence(byte[] bytes, int length) {
-    int flags = bytes[Long.BYTES];
-    if ((flags & (IS_DELETED | HAS_DEADLINE)) != 0) {
-      return false;
-    }
-    int fieldCount =
-        Integer.bitCount(flags & (HAS_VALUE_VERSION | HAS_WRITTEN_REVISION | HAS_DELETED_REVISION))
-            + ((flags & HAS_CHANGE_TIMES) == 0 ? 0 : ChangeTimes.FIELD_COUNT);
-    // The length of the key follows the fields.
-    int keyOffset = ByteReader.skipVarintsAt(bytes, Long.BYTES + 1, fieldCount + 1);
-    return keyOffset < length && !SystemRecordIndex.hasSystemPrefix(bytes, keyOffset, length);
-  }
-
-  static long decodeVersion(byte[] bytes) {
-    return ByteReader.readLongAt(bytes, 0) >>> 1;
   }
 
   /** Reads a row of a snapshot of formats 1 to 3. */

@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import com.google.common.primitives.Longs;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.RootEntry;
@@ -54,6 +55,19 @@ final class RootState {
   }
 
   Applied applyEntry(long revision, RootEntry entry) {
+    PlainPuts puts = PlainPuts.scanEntry(table, revision, entry);
+    Applied applied =
+        puts == null ? applyWrites(revision, entry) : applyEvidenceWrites(revision, entry, puts);
+    if (isLayoutChange(entry)) {
+      layout = entry.getLayout();
+    }
+    confirmedRevision = Math.max(confirmedRevision, entry.getStableRevision());
+    table.dropTombstones(entry.getDropTombstonesThrough());
+    table.setRevision(revision);
+    return applied;
+  }
+
+  private Applied applyWrites(long revision, RootEntry entry) {
     List<FlatChange> changes = new ArrayList<>(entry.getWritesCount());
     int[] endIndexes = new int[entry.getWritesCount()];
     for (int index = 0; index < endIndexes.length; index++) {
@@ -64,9 +78,7 @@ final class RootState {
       changes.replaceAll(FlatChange::withFormatOneHash);
     }
     checkIsKnown(revision, entry, changes);
-    termHistory = termHistory.withRevision(revision, entry.getTermId());
-    table.setClockMillis(entry.getClockMs());
-    EntryRows rows = new EntryRows(table, revision, entry, changes.size());
+    EntryRows rows = startRevision(revision, entry, changes.size());
     rows.loadRows(changes);
     WriteApplier applier = new WriteApplier(this, revision, entry, rows);
     for (int index = 0; index < endIndexes.length; index++) {
@@ -74,14 +86,33 @@ final class RootState {
           changes.subList(index == 0 ? 0 : endIndexes[index - 1], endIndexes[index]));
     }
     List<WriteResponse> responses = applier.finishWrites();
-    long[] changedHashes = rows.publishRows();
-    if (isLayoutChange(entry)) {
-      layout = entry.getLayout();
+    return new Applied(rows.publishRows(), rows.collectWrittenHashes(), responses);
+  }
+
+  /** Like {@link #applyWrites}, but decodes only the writes that {@code puts} cannot publish. */
+  private Applied applyEvidenceWrites(long revision, RootEntry entry, PlainPuts puts) {
+    EntryRows rows = startRevision(revision, entry, 0);
+    WriteApplier applier = new WriteApplier(this, revision, entry, rows);
+    for (int index = 0; index < entry.getWritesCount(); index++) {
+      if (!applier.tryApplyNextWrite(puts)) {
+        List<FlatChange> changes = new ArrayList<>();
+        FlatChange.decodeChanges(entry.getWrites(index), changes);
+        rows.loadRows(changes);
+        applier.applyNextWrite(changes);
+      }
     }
-    confirmedRevision = Math.max(confirmedRevision, entry.getStableRevision());
-    table.dropTombstones(entry.getDropTombstonesThrough());
-    table.setRevision(revision);
-    return new Applied(changedHashes, rows.collectWrittenHashes(), responses);
+    List<WriteResponse> responses = applier.finishWrites();
+    long[] plainHashes = puts.publishedHashes.toLongArray();
+    return new Applied(
+        Longs.concat(plainHashes, rows.publishRows()),
+        Longs.concat(plainHashes, rows.collectWrittenHashes()),
+        responses);
+  }
+
+  private EntryRows startRevision(long revision, RootEntry entry, int expectedRowCount) {
+    termHistory = termHistory.withRevision(revision, entry.getTermId());
+    table.setClockMillis(entry.getClockMs());
+    return new EntryRows(table, revision, entry, expectedRowCount);
   }
 
   /** A node that skipped a change would answer VALID for the facts that the change makes stale. */

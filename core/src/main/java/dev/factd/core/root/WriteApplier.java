@@ -47,12 +47,26 @@ final class WriteApplier {
     LoggedWrite write = entry.getWrites(responses.size());
     WriteResponse response = history.findResult(write.getRequest().getId());
     if (response == null) {
-      response = applyWrite(write.getRequest(), ownChanges);
-      if (write.getHeldMs() != 0) {
-        response = response.toBuilder().setHeldMs(write.getHeldMs()).build();
-      }
+      response = addHeldTime(applyWrite(write.getRequest(), ownChanges), write);
     }
     responses.add(response);
+  }
+
+  /** Applies the entry's next write through {@code puts}, or returns false and changes nothing. */
+  boolean tryApplyNextWrite(PlainPuts puts) {
+    LoggedWrite write = entry.getWrites(responses.size());
+    if (!history.isIndependent(write.getRequest()) || !puts.tryPublishWrite(responses.size())) {
+      return false;
+    }
+    history.results.addResult(write.getRequest().getId(), storedResponse, entry.getFormatVersion());
+    responses.add(addHeldTime(storedResponse, write));
+    return true;
+  }
+
+  private static WriteResponse addHeldTime(WriteResponse response, LoggedWrite write) {
+    return write.getHeldMs() == 0
+        ? response
+        : response.toBuilder().setHeldMs(write.getHeldMs()).build();
   }
 
   /** Returns the responses of all writes. Call it once, after the last write. */

@@ -62,6 +62,16 @@ final class WriteHistory {
     return claims.mayHaveLaterClaim(id) || results.mayHaveOldClaims();
   }
 
+  /** Whether the write is new, adds no claim, and no claim or expiry can affect it. */
+  boolean isIndependent(WriteRequest request) {
+    WriteId id = request.getId();
+    return !id.getOverlapsEarlierWrite()
+        && request.getLastAbandonedSequence() == 0
+        && !mayHaveLaterClaim(id)
+        && !isExpired(id)
+        && findResult(id) == null;
+  }
+
   /** Whether a later write of the same client has changed the key. */
   boolean isOvertaken(WriteId id, long keyHash) {
     if (!mayHaveLaterClaim(id)) {

@@ -1,0 +1,198 @@
+package dev.factd.core.root;
+
+import dev.factd.core.table.ByteReader;
+import dev.factd.core.table.ByteWriter;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.RecordTable;
+import dev.factd.core.wire.LoggedWrite;
+import dev.factd.core.wire.RootEntry;
+import dev.factd.protocol.Change;
+import dev.factd.protocol.WriteRequest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes the most common writes of one entry without an object for each change, with the result
+ * that {@link EntryRows} would have. Such a write only gives new values to {@link PlainRow plain
+ * rows} that no other change of the entry names, so it commutes with the entry's other writes. See
+ * journal/evidence-path.md.
+ */
+final class PlainPuts {
+  /** Above this, the copies of a row cost more than its objects. */
+  private static final int MAX_ROW_BYTES = 512;
+
+  /** The cache misses of this many keys overlap. */
+  private static final int PREFETCH_GROUP_SIZE = 64;
+
+  /** The keys of the rows that were published. Each has a new version. */
+  final LongArrayList publishedHashes;
+
+  private final EvidenceTable table;
+  private final long revision;
+  private final long wallClockMillis;
+
+  // The LoggedWrite.changes of all writes. The next five arrays have an element for each change.
+  private final byte[] changeBytes;
+  private final long[] hashes;
+  private final int[] keyOffsets;
+  private final int[] keyLengths;
+  private final int[] valueOffsets;
+  private final int[] valueLengths;
+
+  // By write, the index of its first change, and finally the number of changes.
+  private final int[] firstChangeIndexes;
+  private final BitSet deleteOrTtlIndexes = new BitSet();
+  private final LongSet repeatedHashes = new LongOpenHashSet(0);
+
+  private final LongArrayList prefetchGroup = new LongArrayList();
+  private int prefetchEndIndex;
+  private final byte[] previousBytes;
+  private final PlainRow previousRow = new PlainRow();
+  // The new rows of one write, and by change the offset after its row.
+  private final ByteWriter rowWriter = new ByteWriter();
+  private final int[] rowEndOffsets;
+
+  private PlainPuts(
+      EvidenceTable table, long revision, RootEntry entry, int changeCount, int byteCount) {
+    this.table = table;
+    this.revision = revision;
+    wallClockMillis = entry.getWallClockMs();
+    publishedHashes = new LongArrayList(changeCount);
+    changeBytes = new byte[byteCount];
+    hashes = new long[changeCount];
+    keyOffsets = new int[changeCount];
+    keyLengths = new int[changeCount];
+    valueOffsets = new int[changeCount];
+    valueLengths = new int[changeCount];
+    rowEndOffsets = new int[changeCount];
+    firstChangeIndexes = new int[entry.getWritesCount() + 1];
+    previousBytes = new byte[MAX_ROW_BYTES];
+  }
+
+  /**
+   * Returns null unless all changes of {@code entry} are unconditional and unstaged puts and
+   * deletes of small evidence records without system keys. It changes nothing.
+   */
+  static @Nullable PlainPuts scanEntry(EvidenceTable table, long revision, RootEntry entry) {
+    int changeCount = 0;
+    int byteCount = 0;
+    for (int index = 0; index < entry.getWritesCount(); index++) {
+      LoggedWrite write = entry.getWrites(index);
+      WriteRequest request = write.getRequest();
+      if (request.hasStage() || request.getConditionsCount() + request.getChangesCount() > 0) {
+        return null;
+      }
+      changeCount += write.getKeyHashesCount();
+      byteCount += write.getChanges().size();
+    }
+    if (entry.getFormatVersion() != RootState.FORMAT_VERSION
+        || entry.getExpiriesCount() > 0
+        || changeCount == 0
+        || byteCount / changeCount > MAX_ROW_BYTES) {
+      return null;
+    }
+    PlainPuts puts = new PlainPuts(table, revision, entry, changeCount, byteCount);
+    return puts.scanWrites(entry) ? puts : null;
+  }
+
+  private boolean scanWrites(RootEntry entry) {
+    LongSet seenHashes = new LongOpenHashSet(hashes.length);
+    ByteReader reader = new ByteReader(changeBytes, 0);
+    int changeIndex = 0;
+    for (int writeIndex = 0; writeIndex < entry.getWritesCount(); writeIndex++) {
+      LoggedWrite write = entry.getWrites(writeIndex);
+      write.getChanges().copyTo(changeBytes, reader.getPosition());
+      int endOffset = reader.getPosition() + write.getChanges().size();
+      for (int index = 0; index < write.getKeyHashesCount(); index++) {
+        long hash = write.getKeyHashes(index);
+        if (!seenHashes.add(hash)) {
+          repeatedHashes.add(hash);
+        }
+        if (!scanChange(changeIndex++, hash, reader)) {
+          return false;
+        }
+      }
+      if (reader.getPosition() != endOffset) {
+        return false;
+      }
+      firstChangeIndexes[writeIndex + 1] = changeIndex;
+    }
+    return true;
+  }
+
+  /** Reads what {@link FlatChange#encodeWrite} wrote. */
+  private boolean scanChange(int index, long hash, ByteReader reader) {
+    int kind = reader.readInt();
+    hashes[index] = hash;
+    keyLengths[index] = reader.readInt();
+    keyOffsets[index] = reader.skip(keyLengths[index]);
+    valueLengths[index] = reader.readInt();
+    valueOffsets[index] = reader.skip(valueLengths[index]);
+    if (reader.readVarint() != 0 || kind != Change.PUT_FIELD_NUMBER) {
+      deleteOrTtlIndexes.set(index);
+    }
+    return (kind == Change.PUT_FIELD_NUMBER || kind == Change.DELETE_EVIDENCE_FIELD_NUMBER)
+        && KeyHash.getKind(hash) == KeyHash.EVIDENCE
+        && !SystemRecordIndex.hasSystemPrefix(
+            changeBytes, keyOffsets[index], keyOffsets[index] + keyLengths[index]);
+  }
+
+  /** Publishes all rows of a write, or returns false and changes nothing. */
+  boolean tryPublishWrite(int writeIndex) {
+    int firstIndex = firstChangeIndexes[writeIndex];
+    int endIndex = firstChangeIndexes[writeIndex + 1];
+    rowWriter.truncate(0);
+    for (int index = firstIndex; index < endIndex; index++) {
+      if (index >= prefetchEndIndex) {
+        prefetchRecords(index);
+      }
+      if (!tryEncodeRow(index)) {
+        return false;
+      }
+    }
+    for (int index = firstIndex, offset = 0; index < endIndex; offset = rowEndOffsets[index++]) {
+      table.putPlainRow(
+          hashes[index], revision, rowWriter.getArray(), offset, rowEndOffsets[index] - offset);
+      publishedHashes.add(hashes[index]);
+    }
+    return true;
+  }
+
+  private void prefetchRecords(int firstIndex) {
+    prefetchEndIndex = Math.min(hashes.length, firstIndex + PREFETCH_GROUP_SIZE);
+    prefetchGroup.clear();
+    prefetchGroup.addElements(0, hashes, firstIndex, prefetchEndIndex - firstIndex);
+    table.prefetchRecords(prefetchGroup);
+  }
+
+  private boolean tryEncodeRow(int index) {
+    if (deleteOrTtlIndexes.get(index) || repeatedHashes.contains(hashes[index])) {
+      return false;
+    }
+    RecordTable records = table.getRows().getRecords(KeyHash.EVIDENCE);
+    int previousLength = records.read(hashes[index], previousBytes);
+    ChangeTimes times = null;
+    if (previousLength > 0) {
+      if (previousLength > previousBytes.length
+          || !previousRow.wrapRow(previousBytes, previousLength)
+          || !previousRow.hasKey(changeBytes, keyOffsets[index], keyLengths[index])
+          || previousRow.hasValue(changeBytes, valueOffsets[index], valueLengths[index])) {
+        return false;
+      }
+      if (wallClockMillis > 0) {
+        times =
+            ChangeTimes.recordChange(
+                previousRow.getVersion(), previousRow.getChangeTimes(), wallClockMillis);
+      }
+    }
+    PlainRow.writeHeader(rowWriter, revision, times, keyLengths[index]);
+    rowWriter
+        .writeRaw(changeBytes, keyOffsets[index], keyLengths[index])
+        .writeRaw(changeBytes, valueOffsets[index], valueLengths[index]);
+    rowEndOffsets[index] = rowWriter.getLength();
+    return true;
+  }
+}
