@@ -23,7 +23,9 @@ import java.util.concurrent.TimeUnit;
 final class EvidenceFeed {
   private static final int MAX_RETAINED_COUNT = 4096;
   // A decoded entry can be ten times as large as its payload, and a replay receives many at once.
+  // An entry stays decoded if it is within either limit. The second covers a batch of a replay.
   private static final int MAX_DECODED_COUNT = 4;
+  private static final long MAX_DECODED_PAYLOAD_BYTES = 384 << 10;
   private static final long MAX_MESSAGE_BYTES = 1 << 20;
   private static final long MAX_UNACKNOWLEDGED_BYTES = 256 << 10;
 
@@ -73,6 +75,7 @@ final class EvidenceFeed {
   private final ArrayDeque<Link> retained = new ArrayDeque<>();
   private final ArrayDeque<UnstableEntry> unstable = new ArrayDeque<>();
   private long retainedBytes;
+  private long unstableBytes;
 
   // Invariant: state.table.getRevision() <= receivedRevision. Any thread may read it.
   private volatile long receivedRevision;
@@ -130,7 +133,9 @@ final class EvidenceFeed {
       return;
     }
     RootEntry decoded = decodeEntry(entry);
-    boolean keepsWrites = unstable.size() < MAX_DECODED_COUNT;
+    unstableBytes += entry.getPayload().size();
+    boolean keepsWrites =
+        unstable.size() < MAX_DECODED_COUNT || unstableBytes <= MAX_DECODED_PAYLOAD_BYTES;
     unstable.add(
         new UnstableEntry(
             entry, keepsWrites ? decoded : decoded.toBuilder().clearWrites().build(), keepsWrites));
@@ -156,6 +161,7 @@ final class EvidenceFeed {
   /** Discards the entries that a snapshot at a newer stable revision contains. */
   void skipThrough(long revision) {
     unstable.removeIf(received -> received.entry().getRevision() <= revision);
+    unstableBytes = unstable.stream().mapToLong(kept -> kept.entry().getPayload().size()).sum();
     if (revision > receivedRevision) {
       receivedRevision = revision;
       clock = new LogClock(state.table.getClockMillis(), loop.getNanoTime());
@@ -265,6 +271,7 @@ final class EvidenceFeed {
         && !unstable.isEmpty()
         && isStable(unstable.getFirst().entry().getRevision())) {
       UnstableEntry next = unstable.remove();
+      unstableBytes -= next.entry().getPayload().size();
       applier.applyStableEntry(
           next.entry().getRevision(),
           next.hasWrites() ? next.decoded() : decodeEntry(next.entry()));
