@@ -94,7 +94,10 @@ final class Follower {
     }
     log.commitThrough(Math.min(request.commitIndex(), last.index()));
     learnCommit(announcedCommit);
-    acknowledge(request.sequence(), last);
+    // Only this leader creates entries of its term, so a log that ends with one matches throughout.
+    // They may have arrived after a probe that was rejected, and must not be sent again.
+    LogPosition logEnd = log.getLastPosition();
+    acknowledge(request.sequence(), logEnd.term() == request.term() ? logEnd : last);
   }
 
   private void rejectAppend(int senderId, AppendRequest request) {

@@ -188,6 +188,26 @@ class ReplicationTest {
   }
 
   @Test
+  void largeEntryThatAProbeHasOvertakenIsNotSentAgain() {
+    Predicate<TestGroup.Envelope> isRequest =
+        envelope -> envelope.receiverId() == 2 && envelope.message() instanceof AppendRequest;
+    group.dropFilter = isRequest;
+    group.sentMessages.clear();
+    group.proposeEntries(0, 1, 7 << 20);
+    group.runFor(1_000);
+    List<TestGroup.Envelope> requests = group.sentMessages.stream().filter(isRequest).toList();
+    assertThat(requests.getLast().hasEntries()).isFalse();
+
+    group.healNetwork();
+    group.deliverMessage(requests.getLast());
+    group.deliverMessage(requests.getFirst());
+    group.runFor(1_000);
+
+    group.assertConverged();
+    assertThat(countRequestsWithEntries(2)).isEqualTo(1);
+  }
+
+  @Test
   void learnerGetsSmallEntriesInBatches() {
     group = TestGroup.startGroup(4, 3);
     group.sentMessages.clear();
