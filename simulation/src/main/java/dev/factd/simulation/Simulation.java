@@ -93,6 +93,10 @@ public final class Simulation {
             scheduler,
             settings,
             hasSmallHeap ? List.of(drawSmallHeap(scheduler, settings, seed)) : List.of());
+    if (hasForwarding(seed)) {
+      // Each level of relays adds about 4 ms to a lookup. A fanout of 1 would give up to 11 levels.
+      cluster.setRelayFanout(2);
+    }
     try {
       return runPhases(cluster, catalog, graph, seed);
     } catch (Invariant.Stall stall) {

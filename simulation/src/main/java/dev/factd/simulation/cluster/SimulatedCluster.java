@@ -35,6 +35,7 @@ public final class SimulatedCluster {
   private IntConsumer outdatedBuildHandler = _ -> {};
   private int defaultFeatureLevel = FeatureLevel.MAX_SUPPORTED;
   private int shardCount;
+  private int relayFanout = 1;
   private boolean isAutoInit = true;
 
   /** Starts all nodes with empty disks. */
@@ -196,6 +197,14 @@ public final class SimulatedCluster {
   /** Returns whether a node runs, and has caught up in every group of which it is a member. */
   public boolean hasNodeCaughtUp(int nodeId) {
     return getNode(nodeId).hasCaughtUp() && consensus.hasCaughtUpInAllGroups(nodeId);
+  }
+
+  int getRelayFanout() {
+    return relayFanout;
+  }
+
+  public void setRelayFanout(int relayFanout) {
+    this.relayFanout = relayFanout;
   }
 
   public Scheduler getScheduler() {

@@ -238,7 +238,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   @Override
   public int getRelayFanout() {
     return cluster.getScheduler().getTiming() instanceof TimingModel.Randomized
-        ? 1
+        ? cluster.getRelayFanout()
         : Environment.super.getRelayFanout();
   }
 
