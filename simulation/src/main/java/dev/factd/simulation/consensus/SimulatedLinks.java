@@ -59,6 +59,10 @@ final class SimulatedLinks implements ReplicaNetwork {
     sendNow(nodeId, peer -> peer.replica.receiveReply(ownId, reply));
   }
 
+  long getBytesPerSecond() {
+    return consensus.settings.linkBytesPerSecond();
+  }
+
   /** Returns the delay after which the message leaves. */
   long sendBulk(int nodeId, long byteCount, Consumer<Replica> handler) {
     long delayNanos = bandwidth.reserveBytes(nodeId, byteCount);

@@ -185,10 +185,14 @@ final class SimulatedStorage implements ReplicaStorage {
     }
   }
 
-  /** Returns 0, so that snapshots stay frequent however large the state is. */
+  /**
+   * Returns 0, so that snapshots stay frequent, unless a download takes more than a second. That
+   * needs the longer log of production, or each download ends before the start of the log.
+   */
   @Override
   public long getStateBytes() {
-    return 0;
+    long stateBytes = files.getState().size();
+    return stateBytes > links.getBytesPerSecond() ? stateBytes : 0;
   }
 
   // Replica has already released the files, because a successor may open them at once.

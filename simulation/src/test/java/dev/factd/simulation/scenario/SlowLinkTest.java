@@ -1,0 +1,54 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.core.api.NodeConfig;
+import dev.factd.simulation.cluster.ClusterSettings;
+import dev.factd.simulation.consensus.RaftSettings;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The links carry 20 kB/s, so a snapshot takes seconds. */
+class SlowLinkTest {
+  private static final ClusterSettings SETTINGS =
+      new ClusterSettings(
+          3,
+          0,
+          3,
+          1,
+          1,
+          NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
+          NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
+          NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
+          0,
+          new RaftSettings(SECOND, 5 * SECOND, 8, false, 1 << 20, 20_000));
+
+  /** The leader must keep the entries that it appends during the download. */
+  @SeededTest
+  void replicaCatchesUpFromASnapshotWhileWritesContinue(long seed) {
+    try (TestCluster context = new TestCluster(seed, SETTINGS)) {
+      context.electLeader(TestCluster.ROOT_GROUP, 0);
+      context.electLeader(TestCluster.SHARD_GROUP, TestCluster.SHARD_LEADER);
+      context.cluster.crashNode(1);
+      for (int batch = 0; batch < 30; batch++) {
+        defineFacts(context, "old/" + batch + "/", 100);
+      }
+
+      context.cluster.startNode(1);
+
+      long endNanos = context.scheduler.getTimeNanos() + 30 * SECOND;
+      for (int batch = 0; !context.getStatus(1).getIsReady(); batch++) {
+        assertThat(context.scheduler.getTimeNanos()).isLessThan(endNanos);
+        defineFacts(context, "new/" + batch + "/", 5);
+        context.runFor(100);
+      }
+    }
+  }
+
+  private static void defineFacts(TestCluster context, String prefix, int factCount) {
+    List<String> keys = IntStream.range(0, factCount).mapToObj(index -> prefix + index).toList();
+    var request = context.createDefineRequest(keys);
+    context.callWithRetries(api -> api.define(request));
+  }
+}
