@@ -37,8 +37,12 @@ class VoterChangeTest {
                   && !replica.getMembership().members().voters().contains(0);
       context.waitUntil(
           () -> context.cluster.getConsensus().getReplicas().stream().anyMatch(hasJointEntry));
+      // The joint entry may overtake an earlier one, so node 0 can reject requests until it has it.
       context.network.dropMessages(
-          (_, receiverId, channel) -> channel == groupId && receiverId != 0);
+          (senderId, receiverId, channel) ->
+              channel == groupId
+                  && receiverId != 0
+                  && (senderId != 0 || hasJointEntry.test(outgoing)));
       context.waitUntil(() -> hasJointEntry.test(outgoing));
       // It can win the election only with the entries that follow the joint entry too.
       context.runFor(600);
