@@ -87,11 +87,29 @@ It has rolling upgrades and `factd node trust-disks` among its faults. Eleven se
 | --- | --- | --- |
 | Six, such as 3038239 | Each repeated `trust-disks` added 1 s to the epoch, which was up to 9 s ahead of the clock. A restore in that time took a lower base version, and applied a retry twice. | A node refuses the command while its term would be ahead of the clock. All six then pass. |
 | 3035196 | A wiped node rightly waited for an operator beside an uncommitted change of voters. The simulated operator looked only at the committed voters. | It also looks at the newest log. |
-| 3026000 | A demoted voter was not promoted for 90 s, while a rollout saturated links of 200 kB/s. It is ready once the rollout has ended. Its node also counted as silent every 20 s, for an unknown reason. | **None.** |
-| 3043708, 3045447 | The upgrade is not finalized, as in 3035196. | Not examined. |
-| 3045729 | With a small heap, two facts are not repaired. | Not examined. |
 
-Seed 711264 of a later build expected a refused subscription after an epoch of a shard that had not yet imported its facts. That is a false alarm, by reading. Ignoring every shard that splits off in the phase would also hide real losses, so the oracle is unchanged, and such a seed still fails.
+## The seeds that had stayed open
+
+Each still failed on its own build, which was rebuilt for that, and each passes there with only its fix. A fix that changes the timing from the start proves little by passing, so the cause comes from the trace.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 711264 | **A bug of the product**, which had been read as a false alarm: [a new shard can lose its import](bugs/new-shard-loses-its-import.md). | The import interrupts the subscriptions. |
+| 4013500 | One follower's disk hung, so three shards committed over one link of 200 kB/s. Of 17.7 MB of entries on it, 7.8 MB were second copies. Probes queued behind an entry of 1 MB, one overtook it, and its rejection made the leader repeat everything in flight. | **In the product:** a follower acknowledges its whole log if that ends in the leader's term. Second copies are now 11% of the bytes in that seed. |
+| 3026000 | The simulated storage reported a state of 0 bytes, so a leader compacted every 800 bytes. The restarted replica downloaded one snapshot after another for 100 s, and each was obsolete on arrival. | A state whose download takes over a second gets the log length of production. `SlowLinkTest` |
+| 3041364, 3045729 | The oracle. A restore clears its known versions, and after `trust-disks` it took those as the bound of old notices. So it awaited the withdrawal of a commit from before the restore, which had happened before the subscription. | The bound is at least the version at the crash, as in other recoveries. |
+| 3045447 | The simulated operator, as in 3035196. | The same fix. |
+| 3043708 | The simulated operator. One of two root voters was wiped 7 ms after its election. The other had restarted and caught up, but had passed no barrier, so it sent no layout. The status named `--trust-disk`. | The operator follows the status in exactly that case. |
+| 700100, 700250 | Not replayed; 5 of 1,200 new seeds with 7 to 12 nodes had the symptom, and one was traced. The simulation's relay fanout of 1 made a chain of eight relays, and each added about 4 ms to a barrier. Production has a fanout of 12. | Those seeds use a fanout of 2, and keep the 30 ms. |
+| 5001473, new | Two leaders in one term, beyond the guarantees. The fault injector wiped a second of three replicas while the first, demoted and on an old disk, had never been ready. | A demoted replica counts as damaged until it has caught up. |
+
+**Wrong guesses.** For 4013500 I first blamed the size of the entries, then a follower that was still catching up; counting the bytes of each log index showed the copies. Connections keep their order, so
+production meets that case mainly when a probe overtakes forwarded entries. I left the reordering in the simulation. The note that the node of 3026000 "counted as silent every 20 s" did not reproduce: it was
+silent once, for a moment, 7 s after a start that followed a failed one.
+
+**Rejected.** For 3043708, a node that has caught up could send the layout before its first barrier. That closes a window of milliseconds, and would change a rule that protects against a dropped majority.
+
+**Entry forwarding.** From seed 25,000, about every 31st seed has more root learners than voters. Lower seeds, which the tests and mutations use, keep their layouts.
 
 ## Remaining
 

@@ -73,7 +73,7 @@ These are single runs of `root-fan-out.json`, each on other machines. The first 
 tunnel and the collector. The scan of pending writes was 12 to 15% of that loop; its gain was not measured apart from the cores. Nor was that of doubling the window of admitted writes to 16,384.
 
 The simulation draws at most six founding nodes, so **its seeds do not reach forwarding**; `ForwardingTest` and `RandomScheduleTest` do. With the node counts in `ClusterSettings` changed to 7, 8, 11 and 12,
-398 of the 400 seeds from 700001 passed. In 700100 and 700250, the final lookups were not answered within the harness's 30 ms, and both passed with a longer wait.
+398 of the 400 seeds from 700001 passed. In 700100 and 700250, the final lookups were not answered within the harness's 30 ms, and both passed with a longer wait. [Default seeds now reach forwarding](raft-gate.md#the-seeds-that-had-stayed-open), and that entry has the cause.
 
 ## A quarter of the target on six servers
 
