@@ -22,8 +22,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Sends evidence writes on a plain gRPC stream, which costs less than an SDK. measure_writes.py runs it.
- * Each line of its input is a phase: "bulk RECORD_COUNT", "single WRITE_COUNT" or "staged
- * ROW_COUNT". It prints the seconds of each, or the slowest lookup during staged writes.
+ * Each line of its input is a phase: "bulk RECORD_COUNT", "single WRITE_COUNT", "fenced WRITE_COUNT"
+ * (single writes of a client that has abandoned one) or "staged ROW_COUNT". It prints the seconds of each, or the slowest lookup during staged writes.
  */
 public class WriteLoad {
   private static final int VALUE_BYTES = 32;
@@ -33,6 +33,7 @@ public class WriteLoad {
   private static volatile long revision;
   private static long clientId = RANDOM.nextLong() | 1;
   private static long sequence;
+  private static long lastAbandonedSequence;
   private static long recordCount;
 
   public static void main(String[] arguments) throws InterruptedException {
@@ -43,6 +44,7 @@ public class WriteLoad {
     StreamObserver<WriteRequests> stream = FactdGrpc.newStub(channel).streamWrites(new Receiver());
     for (String line; (line = IO.readln()) != null; ) {
       int count = Integer.parseInt(line.split(" ")[1]);
+      lastAbandonedSequence = line.startsWith("fenced") ? 1 : 0;
       long startNanos = System.nanoTime();
       if (line.startsWith("staged")) {
         IO.println(measureLookupStall(client, count) + " 0");
@@ -81,6 +83,7 @@ public class WriteLoad {
 
   private static WriteRequest.Builder createWrite(int changeCount, LongSupplier keys) {
     WriteRequest.Builder request = WriteRequest.newBuilder();
+    request.setLastAbandonedSequence(lastAbandonedSequence);
     for (int index = 0; index < changeCount; index++) {
       byte[] value = ByteBuffer.allocate(VALUE_BYTES).putLong(RANDOM.nextLong()).array();
       Put.Builder put = Put.newBuilder().setKey("item/" + (10_000_000 + keys.getAsLong()));

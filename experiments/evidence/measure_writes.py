@@ -3,8 +3,8 @@
 
 Usage: measure_writes.py FACTD NODE_COUNT SHARD_COUNT PHASE...
 
-A phase is bulk=RECORDS, single=WRITES, staged=ROWS, wait=SECONDS, memory or restart. For each node, it prints the
-CPU microseconds of each group of threads for one record. FACTD_BASE_PORT selects the ports.
+A phase is bulk=RECORDS, single=WRITES, fenced=WRITES, staged=ROWS, wait=SECONDS, memory or restart. For each node, it
+prints the CPU microseconds of each group of threads for one record. FACTD_BASE_PORT selects the ports.
 """
 
 import collections

@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
@@ -55,10 +56,10 @@ final class WriteApplier {
   /** Applies the entry's next write through {@code puts}, or returns false and changes nothing. */
   boolean tryApplyNextWrite(PlainPuts puts) {
     LoggedWrite write = entry.getWrites(responses.size());
-    if (!history.isIndependent(write.getRequest()) || !puts.tryPublishWrite(responses.size())) {
+    if (!history.isApplicable(write) || !puts.tryPublishWrite(responses.size())) {
       return false;
     }
-    history.results.addResult(write.getRequest().getId(), storedResponse, entry.getFormatVersion());
+    history.addAppliedWrite(write, storedResponse);
     responses.add(addHeldTime(storedResponse, write));
     return true;
   }
@@ -108,10 +109,11 @@ final class WriteApplier {
               ? createRefusal(WriteOutcome.WRITE_OUTCOME_INVALID_STAGE, 0)
               : checkChanges(changes);
     }
-    if (response == null && history.isFenced(request, changes)) {
+    List<Long> keyHashes = Lists.transform(changes, FlatChange::hash);
+    if (response == null && history.isFenced(request, keyHashes)) {
       return createRefusal(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED, 0);
     }
-    history.fenceAbandonedWrites(request, changes, revision);
+    history.fenceAbandonedWrites(request, keyHashes, revision);
     if (response == null) {
       for (int index = 0; index < changes.size(); index++) {
         applyChange(request, changes.get(index));

@@ -1,6 +1,7 @@
 package dev.factd.core.root;
 
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.LoggedWrite;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
@@ -62,14 +63,30 @@ final class WriteHistory {
     return claims.mayHaveLaterClaim(id) || results.mayHaveOldClaims();
   }
 
-  /** Whether the write is new, adds no claim, and no claim or expiry can affect it. */
-  boolean isIndependent(WriteRequest request) {
-    WriteId id = request.getId();
-    return !id.getOverlapsEarlierWrite()
-        && request.getLastAbandonedSequence() == 0
-        && !mayHaveLaterClaim(id)
-        && !isExpired(id)
-        && findResult(id) == null;
+  /** Whether a flat write is no retry, and is neither expired, overtaken nor fenced. */
+  boolean isApplicable(LoggedWrite write) {
+    WriteId id = write.getRequest().getId();
+    if (findResult(id) != null || isExpired(id)) {
+      return false;
+    }
+    for (int index = 0; index < write.getKeyHashesCount(); index++) {
+      if (isOvertaken(id, write.getKeyHashes(index))) {
+        return false;
+      }
+    }
+    return !isFenced(write.getRequest(), write.getKeyHashesList());
+  }
+
+  /** Records a flat write that {@link #isApplicable}, and whose changes are all different puts. */
+  void addAppliedWrite(LoggedWrite write, WriteResponse response) {
+    WriteId id = write.getRequest().getId();
+    fenceAbandonedWrites(write.getRequest(), write.getKeyHashesList(), response.getRevision());
+    if (id.getOverlapsEarlierWrite()) {
+      for (long hash : write.getKeyHashesList()) {
+        claimKey(id, hash, response.getRevision(), /* isBeforeFormatThree= */ false);
+      }
+    }
+    results.addResult(id, response, RootState.FORMAT_VERSION);
   }
 
   /** Whether a later write of the same client has changed the key. */
@@ -99,11 +116,11 @@ final class WriteHistory {
   }
 
   /** Whether {@link #fenceAbandonedWrites} of a later write covers {@code request}. */
-  boolean isFenced(WriteRequest request, List<FlatChange> changes) {
+  boolean isFenced(WriteRequest request, List<Long> keyHashes) {
     if (!claims.mayHaveLaterClaim(request.getId())) {
       return false;
     }
-    for (long identity : listFences(request, changes, CHANGE_FENCE, CONDITION_FENCE)) {
+    for (long identity : listFences(request, keyHashes, CHANGE_FENCE, CONDITION_FENCE)) {
       if (claims.hasLaterClaim(identity, request.getId().getSequence())) {
         return true;
       }
@@ -115,13 +132,13 @@ final class WriteHistory {
    * Keeps the client's abandoned writes from testing a key that {@code request} changes, and from
    * changing a key that it tests. {@link #claimKey} orders only two changes of a key.
    */
-  void fenceAbandonedWrites(WriteRequest request, List<FlatChange> changes, long revision) {
+  void fenceAbandonedWrites(WriteRequest request, List<Long> keyHashes, long revision) {
     WriteId id = request.getId();
     long sequence = Math.min(request.getLastAbandonedSequence(), id.getSequence() - 1);
     if (sequence <= 0) {
       return;
     }
-    for (long identity : listFences(request, changes, CONDITION_FENCE, CHANGE_FENCE)) {
+    for (long identity : listFences(request, keyHashes, CONDITION_FENCE, CHANGE_FENCE)) {
       if (!claims.hasLaterClaim(identity, sequence)) {
         claims.addClaim(identity, id.getClientId(), sequence + 1, revision);
       }
@@ -130,12 +147,12 @@ final class WriteHistory {
 
   /** Returns the identity of one claim for each changed key and each condition. */
   private static long[] listFences(
-      WriteRequest request, List<FlatChange> changes, long changedKeySalt, long testedKeySalt) {
+      WriteRequest request, List<Long> keyHashes, long changedKeySalt, long testedKeySalt) {
     long clientId = request.getId().getClientId();
-    long[] identities = new long[changes.size() + request.getConditionsCount()];
+    long[] identities = new long[keyHashes.size() + request.getConditionsCount()];
     int index = 0;
-    for (FlatChange change : changes) {
-      identities[index++] = hashPair(clientId ^ changedKeySalt, change.hash());
+    for (long hash : keyHashes) {
+      identities[index++] = hashPair(clientId ^ changedKeySalt, hash);
     }
     for (Condition condition : request.getConditionsList()) {
       identities[index++] =

@@ -140,8 +140,8 @@ class PlainPutsTest {
                     .setClientId(random.nextInt(1, 4))
                     .setSequence(sequence)
                     .setOverlapsEarlierWrite(random.nextInt(10) == 0))
-            .setLastAbandonedSequence(random.nextInt(30) == 0 ? sequence - 1 : 0);
-    if (random.nextInt(100) == 0) {
+            .setLastAbandonedSequence(random.nextInt(5) == 0 ? sequence - 1 : 0);
+    if (random.nextInt(40) == 0) {
       request.addConditionsBuilder().setKey("item/" + random.nextInt(keyCount));
     }
     int changeCount = random.nextInt(50) == 0 ? random.nextInt(100) : random.nextInt(1, 3);
