@@ -77,6 +77,7 @@ class ForcedRecovery:
             check(not result.value or result.version > old_versions.get(key, 0), f"{key} has an old version: {result}")
         self._check_refusals()
         self._check_dropped_node_exits(self._random.choice(lost_ids))
+        self._client.unsubscribe("after_recovery")  # The recovery may have lost a subscription of any name.
         self._client.subscribe("after_recovery")
         self._replace_nodes(lost_ids)
         self._write_change()
