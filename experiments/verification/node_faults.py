@@ -8,6 +8,7 @@ from local_cluster import ZONE_COUNT, LocalCluster, Process
 
 DEFAULT_FAULTS = ["kill", "wipe", "pause", "partition", "delay", "slow_disk", "split", "restart_all"]
 FAULTS = [*DEFAULT_FAULTS, "kill_zone", "partition_zone", "rolling_restart", "rolling_upgrade", "renew_certificates"]
+FAULTS += ["kill_during_start"]
 # Each group demotes a node after 7 s of silence.
 _ZONE_OUTAGE_S = 10
 
@@ -27,6 +28,11 @@ def inject_fault(cluster: LocalCluster, fault: str, node_id: int, shard_count: i
         case "kill" | "wipe":
             cluster.kill_nodes([node_id], delete_data=fault == "wipe")
             cluster.start_node(node_id)
+        case "kill_during_start":
+            for _ in range(4):
+                cluster.kill_nodes([node_id])
+                cluster.start_node(node_id)
+                time.sleep(random.uniform(1, 4))
         case "kill_zone":
             cluster.kill_nodes(zone_node_ids)
             time.sleep(_ZONE_OUTAGE_S)

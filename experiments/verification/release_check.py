@@ -58,9 +58,9 @@ _SCENARIO_OPTIONS = [
     "postgres --tls --faults rolling_restart kill_zone wipe",
     "recovery --facts 3000 --tls",
     "freshness --faults rolling_restart restart_all kill_zone pause",
-    "records --faults restart_all wipe kill rolling_restart",
+    "records --faults restart_all wipe kill_during_start rolling_restart",
     f"model {_UPGRADE_OPTIONS}",
-    "model --nodes 5 --faults restart_all wipe kill split",
+    "model --nodes 5 --faults restart_all wipe kill_during_start split",
 ]
 
 
