@@ -10,17 +10,16 @@ import dev.factd.protocol.ShardMap;
 import dev.factd.protocol.SubscribeRequest;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The notices of the sink's subscription, from its durable cursor. */
 final class NoticeFeed implements AutoCloseable {
-  // Bounded by the window of unacknowledged notices that each shard has.
-  private final BlockingQueue<NoticeBatch> batches = new LinkedBlockingQueue<>();
+  /** The client buffers more. Parsed notices take several times their serialized size. */
+  private static final int MAX_QUEUED_BYTES = 1 << 20;
+
+  private final BatchQueue batches = new BatchQueue();
   private final NoticeConsumer consumer;
   private final CompletableFuture<Void> termination;
   private final int foundingShardCount;
@@ -43,15 +42,20 @@ final class NoticeFeed implements AutoCloseable {
       client.subscribe(request);
     }
     foundingShardCount = ShardMap.of(client.getTopology()).foundingCount();
-    consumer = client.consumeExclusively(options.subscription(), batches::add);
+    consumer = client.consumeExclusively(options.subscription(), batches::addBatch);
     termination = consumer.getTermination();
   }
 
   /** Whether each founding shard has named its id. A child shard has that of its parent. */
   boolean hasAllSubscriptionIds() {
     checkIsRunning();
-    return IntStream.range(0, foundingShardCount)
-        .allMatch(consumer.getSubscriptionIds()::containsKey);
+    boolean hasAllIds =
+        IntStream.range(0, foundingShardCount).allMatch(consumer.getSubscriptionIds()::containsKey);
+    if (hasAllIds) {
+      // A full queue pauses the streams, so an earlier limit could keep an id from arriving.
+      batches.setMaxBytes(MAX_QUEUED_BYTES);
+    }
+    return hasAllIds;
   }
 
   /** Includes the id of each shard of which {@link #pollBatch} has returned a batch. */
@@ -61,7 +65,7 @@ final class NoticeFeed implements AutoCloseable {
 
   @Nullable NoticeBatch pollBatch(Duration timeout) throws InterruptedException {
     checkIsRunning();
-    return batches.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    return batches.pollBatch(timeout);
   }
 
   void acknowledgeBatch(NoticeBatch batch) {
@@ -77,6 +81,8 @@ final class NoticeFeed implements AutoCloseable {
 
   @Override
   public void close() {
+    // The consumer waits for its handler, which may be blocked on the queue.
+    batches.close();
     consumer.close();
   }
 }
