@@ -64,4 +64,20 @@ transactions showed why: each had 3,000 notices instead of 80,000, so the sink w
 
 With that fixed, three sinks in turn drained 3 million notices each at 274,000, 604,000 and 696,000 a second, in 37 transactions. That was a variant of the benchmark with 500,000 rows and one topic for each sink,
 and it did not alternate with the old build. The slow sink spent 4.5 of its 10.7 s in collections, and the others 1.2 s. The host withheld 41 s of CPU time during the three, which may be the cause.
-Next: bound `NoticeFeed`'s queue, which now holds every shard's whole window as parsed objects.
+
+## The queue
+
+`NoticeFeed`'s queue held every shard's whole window as parsed objects, and a repeated window had no bound at all. It now blocks the consumer at 1 MiB, and flow control then pauses the nodes.
+The limit applies only once every shard has named its subscription id: a paused stream would not deliver the id that the sink is waiting for.
+
+The benchmark also gave the connectors a worker's JVM options (4 collector threads), and not those of `bin/factd`. Both builds below have the latter. The runs alternated on 32 vCPUs, each with a backlog of 3 million
+notices of 500,000 facts. The unbounded build skipped the phases of the source and the latency.
+
+| Queue | Notices/s | Sink's CPU s | Sink's peak RSS, MiB (`-Xmx4g`) | Host wait, s |
+| --- | --- | --- | --- | --- |
+| Unbounded | 484,000, 695,000, 635,000 | 54, 40, 43 | 3,206, 2,967, 3,052 | 15, 2, 13 |
+| Bounded | 640,000, 740,000, 591,000 | 42, 36, 41 | 1,485, 1,352, 3,446 | 15, 1, 28 |
+
+All six runs meet the target, and the ranges overlap, so the bound shows no gain in speed. It stays as a limit on memory. The earlier slow run did not recur; the JVM options were not measured alone.
+
+In the bounded runs, the source caught up with transactions of one row at 49,800, 93,800 and 56,800 rows/s, so one run missed its 50,000. The fast run is the one that the host did not delay.
