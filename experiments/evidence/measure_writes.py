@@ -3,8 +3,8 @@
 
 Usage: measure_writes.py FACTD NODE_COUNT SHARD_COUNT PHASE...
 
-A phase is bulk=RECORDS, single=WRITES, fenced=WRITES, staged=ROWS, wait=SECONDS, memory or restart. For each node, it
-prints the CPU microseconds of each group of threads for one record. FACTD_BASE_PORT selects the ports.
+A phase is bulk=RECORDS, single=WRITES, fenced=WRITES, staged=ROWS, wait=SECONDS, idle=SECONDS, memory or restart. For
+each node, it prints the CPU microseconds of each group of threads for one record. FACTD_BASE_PORT selects the ports.
 """
 
 import collections
@@ -85,6 +85,15 @@ def run_load(phase: str, load: subprocess.Popen[str], nodes: list[subprocess.Pop
         print(f"  {nanos.total() / count / 1000:.2f} us: {groups}", flush=True)
 
 
+def measure_idle_node(process_id: int, seconds: float) -> None:
+    before = read_thread_nanos(process_id)
+    time.sleep(seconds)
+    nanos = read_thread_nanos(process_id) - before
+    groups = ", ".join(f"{name} {n / seconds / 1e9:.3f}" for name, n in nanos.most_common(4))
+    thread_count = len(os.listdir(f"/proc/{process_id}/task"))
+    print(f"idle: {thread_count} threads, {nanos.total() / seconds / 1e9:.3f} cores: {groups}", flush=True)
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         nodes = [start_node(index, directory) for index in range(int(sys.argv[2]))]
@@ -107,6 +116,8 @@ def main() -> None:
                     print(f"resident: {read_resident_bytes(nodes[-1].pid) >> 20} MiB")
                 elif phase.startswith("wait="):
                     time.sleep(float(phase.removeprefix("wait=")))
+                elif phase.startswith("idle="):
+                    measure_idle_node(nodes[-1].pid, float(phase.removeprefix("idle=")))
                 elif phase == "restart":
                     nodes[-1].kill()
                     nodes[-1].wait()
