@@ -12,6 +12,8 @@
 5. **Does the full `fulwood-10x-live.json` run with every answer right, and where does its time go?** Its 1.23 billion replicas need about 480 GiB, and the target names 24 servers of 8 cores.
    The clients get 136 cores, about four times those of the quarter. The same machines then answer two short questions: do peak commits grow linearly from 6 to 24 servers,
    and does the fleet hold on 9 servers, and with 1,000 workers and 2,000 clients?
+6. **Do smaller root entries raise the write rate and shorten barriers under a backlog?** The gain would come from overlapping the transfers, syncs and applies of different machines, and loopback has
+   no transfer time. Five voters and one learner of 8 cores, with 20 cores of clients, are the smallest cluster with the target's root group.
 
 ## Power loss
 
