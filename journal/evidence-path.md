@@ -1,8 +1,8 @@
 # The path of an evidence write
 
-## State
+## State before puts without objects
 
-Three nodes on a quiet 32-core machine. "Before" is the redesign before these steps. The rows with ranges are from three alternating runs; the others are single runs.
+Three nodes on a quiet 32-core machine. [A later step](#puts-without-objects) has newer figures. "Before" is the redesign before the first five steps. The rows with ranges are from three alternating runs; the others are single runs.
 
 | Measure | Before | Now | Target |
 | --- | --- | --- | --- |
@@ -68,6 +68,41 @@ read the key's version. The root's thread had hardly changed.
 Three smaller changes were not timed alone. The times in a row have a fixed width, so that it keeps its cell. A snapshot's set of changed keys is a `LongTable`; as a set of boxed longs it took 41% of
 the snapshot's thread. The table is compacted in steps of 4,096 records, not 49,152.
 
+## Puts without objects
+
+After those steps the root thread's profile had no peak. A put allocated about 1 KB, so the slots that an entry had prefetched had left the cache before it published its rows.
+`PlainPuts` handles the common write in one pass over bytes: it reads the old row, encodes the new one and stores it, while the prefetch is still recent.
+
+It is a second implementation of a put, so it takes only cases that need no decision. The entry must consist of unconditional puts and deletes of evidence, without system keys. The write must give
+new values to live or absent records without a deadline, and no other change of the entry may name its keys. Everything else takes the general path, also within one entry.
+`PlainPutsTest` sends random histories through both paths, and compares the responses, the rows and the history byte for byte.
+
+| Three nodes on the quiet machine, three alternating runs | Before | After |
+| --- | --- | --- |
+| Bulk records/s: the first 2 million | 253, 410, 409 thousand | 540, 483, 488 |
+| The next 6 million | 485, 631, 603 | 803, 765, 771 |
+| Single writes/s: the first 2 million | 217, 184, 203 | 224, 254, 243 |
+| The next 2 million | 240, 215, 201 | **193**, 280, 238 |
+| A follower's root thread for each of the last, µs | 2.8, 3.2, 3.4 | **3.2**, 2.4, 2.9 |
+
+The host delayed the run in bold by 5.6 s of CPU time, and the others by less than 0.3.
+
+**The first version would have gained little in a large cluster.** It left every write with a claim or a fence to the general path. The profile of the full-size run showed `fenceAbandonedWrites`: once a client has
+abandoned one write, all its later writes carry a fence. `WriteLoad` never abandoned any. With claims on the new path too, its `fenced` phase takes 6.0, 5.4 and 5.5 µs of the root's thread in place of 6.1, 7.3 and 7.2
+(one node on a busy machine, alternating).
+
+| What is left, as shares of the leader's root thread | Bulk, 1.3 µs a record | Single, 4.0 µs a write |
+| --- | --- | --- |
+| Prefetching, which is the wait for memory | 17% | 6% |
+| Growing the slots, two thirds of it page faults | 19% | |
+| Keeping the originals for a running snapshot | 14% | 2% |
+| The rest of `applyEntry` | 34% | 28% |
+| Encoding and decoding the entry | 5% | 19% |
+| Admission, pending writes and responses | | 29% |
+
+The roofline is 0.1 µs. A bulk load would reach 1 million records a second if another thread allocated the next partition and the snapshot's set were prefetched. Neither was built.
+A single write is a protobuf object in five maps and queues on its way, and only a batch that stays flat from the socket to the response would remove that.
+
 ## Retries
 
 A write that has left the history is never applied twice. Its `base_revision` precedes its revision, so it is below that of the last evicted result, and the retry gets `HISTORY_EXPIRED`. But 2^20
@@ -105,8 +140,7 @@ With 17 million records and a restart directly after the bulk load, two such pai
 which is unexplained.
 
 The price is more snapshots, at 1.2 to 1.8 µs of a background thread for each write. With 40 million records and 100,000 writes a second, one is due about every minute. During a bulk load they run without a pause, so the log still grows by two snapshots' time.
-On virtual machines with 40 million records, the load took 22 s, of which 46% were page faults, and the replay with the catch-up 40 s.
-Not built: a snapshot in partitions that several threads load, and a replay that skips the rows which a later entry replaces.
+[restart.md](restart.md) continues from there.
 
 ## Where one copy on each node ends
 

@@ -31,7 +31,18 @@ import org.apache.commons.io.FileUtils;
 /**
  * Writes a data directory, its backup and its listing for {@link DataDirectoryCompatibilityTest}
  * into the directory in its first argument. Keys with "snapshot/" are stored in the snapshots, and
- * those with "log/" only in the logs. Add a fixture for each release, and never replace one.
+ * those with "log/" only in the logs. Add a fixture for each release, and never replace one:
+ *
+ * <pre>{@code
+ * mvn -q -pl system-tests -am package dependency:build-classpath -DskipTests \
+ *   -Dmdep.outputFile=target/classpath
+ * cd system-tests
+ * java -cp "target/test-classes:$(cat target/classpath)" \
+ *   dev.factd.systemtests.scenarios.DataDirectoryWriterMain \
+ *   src/test/resources/dev/factd/systemtests/scenarios/release-X.Y.Z
+ * }</pre>
+ *
+ * <p>Then add its name to both methods of the test.
  */
 final class DataDirectoryWriterMain {
   static final String ARCHIVE_FILE = "data-directory.zip";
