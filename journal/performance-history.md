@@ -2,9 +2,250 @@
 
 [Performance](../docs/performance.md) has the current figures, the commands and the terms. [Baseline](baseline.md) covers the first working version.
 
+## Builds before release 0.6.0
+
+### `c1c830da` against 0.5.0
+
+Three alternating runs of `fulwood-small.json`, with `--duration 34` and with `--peak`, on 32 vCPUs, with no violation. Each build used its own benchmark, and the newer one has a cheaper load generator.
+
+| Measure | 0.5.0 | `c1c830da` | Target |
+| --- | --- | --- | --- |
+| Server CPU time, s | 258-286 | 188-195 | 130 |
+| Lookup p99, ms: first storm; later | 21-36; 4-19 | 9-22; 4-6 | 5; 3 |
+| Stale-hit p99, ms: first storm; later | 196-224; 86-245 | 237-297; 111-130 | 60 |
+| Peak commits/s | 313,000-348,000 | 376,000-387,000 | 850,000 |
+| Commits for each server CPU second | 18,000-20,000 | 24,000-26,000 | 60,000 |
+| Peak lookups/s, millions | 5.4-6.5 | 8.4-9.2 | 7 |
+
+In three runs of that commit, a rollout took 1.22 to 1.23 times its floor, and 1.28 times with the leader killed. At most 0.3% of the lookups were not VALID.
+
+### First runs of the remaining workloads
+
+Each ran once on 32 vCPUs, with no violation and no refused lookup. The first four are of `c341f498`, which has the product code of `c1c830da`. Times are in ms.
+
+| Workload | Host wait, s | Storms, with their floors | Lookup p99 | Stale-hit p99 | Write p99 | Other |
+| --- | --- | --- | --- | --- | --- | --- |
+| `starved-totals.json` | 30 | 44,718 and 38,725 (36,537) | 27 | 447 | 33 | The slowest write took 919. |
+| `deep`, seed 9101 | 28 | 966 (118); 644 (102); 3,572 and 3,096 (618) | 32 | 2,355 | 231 | |
+| `revalue`, seed 9101 | 85 | 21,255 and 19,757 (10,453); behind them 230, 220 and 247 (3) | 86 | 579 | 189 | |
+| `inventory`, seed 9101 | 37 | 37 (2); 396 (150); 82 (2) | 74 | 280 | 411 | 41,900 writes/s; last notice p50 59, p99 695 |
+
+## Release 0.4.0, and the cost of the fixes in 0.5.0
+
+These figures were published with release 0.5.0, with the targets of that release. They are of 0.4.0 unless a section says otherwise. Those of the first two sections
+precede three scheduling fixes.
+
+### Storms and churn
+
+```sh
+bin/factd bench --workload workloads/fulwood-small.json --duration 67 --report report.json
+```
+
+Three nodes hold 2.5 million facts and answer 60,000 lookups/s, and each storm makes 300,000 facts stale. The first storm meets JVMs
+that have not compiled its code paths yet. The fourth occurs during *churn*: another rate changes 50 times a second.
+There were three runs, each with the command of the next section. A run used about 3,300 vCPU seconds, and the host wait was 5 / 2 / 12 s.
+Times are in ms.
+
+| Measure | factd | Target | Result | Roofline |
+| --- | --- | --- | --- | --- |
+| Recovery, storm 1 (floor 2,854) | 3,363 / 3,358 / 3,372 (1.18x) | 1.2x floor | Met | 3,200 |
+| Recovery, storm 2 (floor 2,855) | 3,342 / 3,300 / 3,381 (1.16-1.18x) | 1.2x floor | Met | 3,200 |
+| Recovery, storm 3 (floor 2,864) | 3,302 / 3,280 / 3,314 (1.15-1.16x) | 1.2x floor | Met | 3,200 |
+| Recovery, storm 4 (floor 2,856) | 6,309 / 6,023 / 6,291 (2.1-2.2x) | 2.5x floor | Met | 3,200 |
+| Acknowledgement of a storm's write, slowest of 4 | 6.0 / 6.5 / 5.4 | 10 | Met | 1.1-1.4 |
+| Stale-hit p99, storm 1 | 178 / 144 / 190 | 60 | **Missed** | 12-49 |
+| Stale-hit p99, storm 2 | 92 / 87 / 187 | 60 | **Missed** | 12-49 |
+| Stale-hit p99, storm 3 | 96 / 90 / 89 | 60 | **Missed** | 12-49 |
+| Stale-hit p99, storm 4 | 115 / 106 / 106 | 60 | **Missed** | 12-49 |
+| Stale-hit p99, churn | 106 / 187 / 151 | 60 | **Missed** | 12-49 |
+| Lookup p99, storm 1 | 12.1 / 16.2 / 12.4 | 2 | **Missed** | 0.17 |
+| Lookup p99, storms 2-4 | 3.5-14.5 / 4.0-6.3 / 3.1-14.3 | 2 | **Missed** | 0.17 |
+| Lookup p99.9, storm 1 | 22 / 33 / 20 | 10 | **Missed** | 0.17 |
+| Lookup p99.9, storms 2-4 | 5.8-36 / 7.0-9.9 / 8.0-22 | 10 | **Missed** in 3 of 9 storms | 0.17 |
+| Lookups of dependents that are not VALID, storm 3 | 17.5 / 17.9 / 17.4% | 16% | **Missed** | |
+| Lookups of dependents that are not VALID, churn | 46 / 48 / 47% | 30% | **Missed** | |
+| Churn: p99 of write acknowledgements | 992 / 1,001 / 998 | 1,100 | Met | 1.1-1.4 without coalescing |
+| Churn: longest time of a dependent without a commit | 11,928 / 17,821 / 11,909 | 10,000 | **Missed** | 6,100 beside a storm |
+| Churn: wasted compute | 2.3 / 2.3 / 2.3% | 10% | Met | 0 |
+| Server CPU time, s | 815 / 826 / 838 | 650 for the full 140 s workload | **Missed** | |
+
+The initial load takes 11.2 / 11.2 / 11.3 s, and the median lookup 1.3 ms. The three nodes together use 13.8-13.9 GB of peak
+resident memory and 3.0-3.1 GB of disk. [Security](peer-transport.md) has the cost of TLS and tokens.
+
+### Against PostgreSQL
+
+```sh
+bin/factd bench --peak --workload workloads/compare.json --duration 5 --report peak.json
+POSTGRES_BIN=/opt/postgresql-18/bin bench/compare --repetitions 1 --systems postgres
+```
+
+The figures of [PostgreSQL 18.6 with two synchronous standbys](../bench/postgres/README.md) are from three **earlier runs on the same
+kind of machine**, with a host wait of 15 / 29 / 4 s. A ratio is factd's median over PostgreSQL's.
+
+| Measure | factd | PostgreSQL | Ratio | Target | Result | Roofline |
+| --- | --- | --- | --- | --- | --- | --- |
+| Peak commits/s | 389,885 / 399,311 / 382,092 | 197,325 / 208,534 / 207,964 | 1.9 | 1 million, ratio 4 | **Missed** | 4.4-6.9 million |
+| Peak lookups/s, millions | 6.76 / 6.77 / 6.36 | 3.10 / 3.20 / 3.19 | 2.1 | 3, ratio 2 | Met | 24-37 |
+| Lookups per server CPU second | 480,097 / 482,501 / 461,739 | 139,724 / 126,274 / 124,305 | 3.8 | 500,000 | **Missed** | 0.74-1.15 million |
+| Peak evidence writes/s | 76,156 / 75,700 / 73,023 | | | | | |
+
+Each storm figure below is the median of three storms of a run, in ms. factd's are storms 1-3 of the previous section. PostgreSQL's are
+those of its best variant on `compare.json`, which has the same floor but a different schedule, so the comparison is approximate.
+
+| Measure | factd | PostgreSQL | Ratio |
+| --- | --- | --- | --- |
+| Storm recovery | 3,342 / 3,300 / 3,372 | 4,667 / 4,577 / 4,579 | 0.73 |
+| Time above the floor | 487 / 444 / 519 | 1,812 / 1,722 / 1,724 | 0.28 (target under 0.5: met) |
+| Acknowledgement of a storm's write | 4.6 / 5.1 / 4.9 | 1,058 / 1,130 / 1,078 | 0.005 |
+| Lookup p99 in a storm | 12.1 / 4.0 / 12.4 | 1.07 / 1.19 / 0.95 | 11 |
+| Lookup p99.9 in a storm | 21.6 / 7.7 / 20.3 | 2.7 / 2.8 / 2.7 | 7.5 |
+
+### Cost of the fixes in 0.5.0
+
+The two releases ran the `factd bench` commands of the previous two sections alternately. Times are in ms.
+The host wait was 272 / 101 / 36 s for 0.4.0 and 94 / 129 / 3 s for 0.5.0. **The ranges overlap in every row,** so a quiet host may show another cost.
+The three peak rates are from earlier runs, on a build before the last fixes of 0.5.0.
+
+| Measure | 0.4.0 | 0.5.0 | Change of the median |
+| --- | --- | --- | --- |
+| Recovery, storm 1 | 3,613 / 3,503 / 3,395 | 3,497 / 3,561 / 3,453 | Under 1% |
+| Recovery, storm 2 | 3,461 / 3,439 / 3,344 | 3,375 / 3,522 / 3,370 | 2% shorter |
+| Recovery, storm 3 | 3,431 / 3,441 / 3,303 | 3,377 / 3,378 / 3,301 | 2% shorter |
+| Recovery, storm 4 | 7,706 / 6,293 / 6,382 | 7,299 / 6,890 / 6,343 | 8% longer |
+| Lookup p99, whole run | 25 / 11 / 9.4 | 28 / 17 / 11 | **1.5 times as long** |
+| Lookup p99, storm 1 | 31 / 23 / 20 | 123 / 23 / 39 | **1.7 times as long** |
+| Stale-hit p99, churn | 305 / 145 / 164 | 231 / 176 / 168 | 7% longer |
+| Churn: longest time without a commit | 20,774 / 12,319 / 13,617 | 12,641 / 12,985 / 11,273 | 7% shorter |
+| Initial load, thousand commits/s | 173 / 193 / 191 | 188 / 179 / 199 | 1% lower |
+| Server CPU time, s | 887 / 870 / 846 | 889 / 903 / 871 | 2% more |
+| Peak resident memory, GB | 13.8 / 14.0 / 13.8 | 13.7 / 13.9 / 14.0 | Under 1% |
+| Peak commits/s | 375,792 / 401,666 / 356,518 | 349,997 / 376,094 / 370,121 | 2% lower |
+| Peak lookups/s, millions | 6.15 / 6.76 / 5.75 | 5.98 / 6.69 / 6.84 | 9% higher |
+| Peak evidence writes/s | 61,714 / 77,163 / 64,106 | 65,505 / 65,070 / 69,167 | 2% higher |
+
+### Further workloads
+
+```sh
+for shape in deep mesh feed stream dynamic; do
+  python3 workloads/generate.py $shape 7301 > workload.json
+  bin/factd bench --workload workload.json --report report.json
+  python3 workloads/check_report.py workload.json report.json
+done
+bin/factd bench --workload workloads/wide-pool.json --duration 19 --report report.json
+```
+
+Seed 7301 was not used for tuning. `wide-pool` has 6,400 slots instead of the 400 of `fulwood-small`. Each workload ran **once, on a
+contended host**, so these runs do not show whether a quiet host meets the limits. The host wait was 545 s against 2,703 vCPU seconds
+used for `deep`, `mesh` and `wide-pool`, 560 s against 1,867 for `feed` and `stream`, and 129 s against 839 for `dynamic`.
+Times are in ms, with limits in parentheses. No generated workload had a refused lookup among those that do not wait.
+
+| Workload | Nodes | Floor of each storm | Recovery of each storm | Stale-hit p99 | Lookup p99 | Server CPU, s | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `deep` | 3 | 79; 94; 611; 611 | 432 (323); 371 (342); 3,791 (1,015); 2,554 (1,015) | 2,759 (374) | 91 (10) | 444 | **Missed** |
+| `mesh` | 5 | 887; 891; 893 | 1,431 (1,219); 1,123 (1,224); 1,434 (1,226) | 657 (109) | 207 (10) | 557 | **Missed**, except storm 2 |
+| `feed` | 3 | 894 | 3,004 (2,294) | 863 (82) | 458 (10) | 423 | **Missed** |
+| `stream` | 3 | 21; 594; 14; 600 | 3,763 (99); 4,919 (1,016); 263 (88); 2,630 (1,025) | 1,202 (83) | 319 (10) | 469 | **Missed** |
+| `dynamic` | 3 | 1,075; 3,312; 1,075 | 1,574 (1,462); 4,204 (4,370); 1,499 (1,463) | 292 (93) | 56 (10) | 405 | **Missed**, except storm 2 |
+| `wide-pool` | 3 | 178; 178; 179 | 2,710 (500); 2,346 (500); 2,247 (500) | 465-543 | 167-282 | 463 | **Missed** |
+
+The churn of `feed` also **misses** its limit: the p99 of write acknowledgements is 1,158 ms (1,100).
+These runs did not cover the shapes `wide` and `burst`, `fulwood-tagged.json`, `fulwood-fleet.json`, or a machine with 20 cores.
+
+### Single calls
+
+The table is from one run of an earlier release, on 26 vCPUs **that other processes kept busy**, with nodes whose code was not yet fully compiled.
+Compare its rows with each other; [performance](../docs/performance.md) has the latencies of a quiet machine.
+
+Round trip 0.018 ms, fsync 0.285 ms, transfer 1.45 GB/s, JVM start 68 ms.
+
+| Call | Input | Median, ms | Floor, ms | Ratio |
+| --- | --- | --- | --- | --- |
+| `connect, get, close` | 1 key | 17.90 | 0.05 | 335 |
+| `get` | 1 key | 4.56 | 0.04 | 128 |
+| `get` | 1 MiB | 6.40 | 0.76 | 8 |
+| `getAll` | 10,000 keys | 14.89 | 1.26 | 12 |
+| `lookup` | 1 key | 1.83 | 0.04 | 51 |
+| `lookup` | 1 MiB | 4.74 | 0.76 | 6 |
+| `lookup` | 10,000 inputs | 0.63 | 1.04 | 1 |
+| `lookupAll` | 100,000 keys | 287.03 | 12.24 | 23 |
+| `explain` | 1 input | 4.99 | 0.04 | 140 |
+| `explain` | 10,000 inputs | 38.56 | 1.26 | 31 |
+| `scanEvidence` | 1 of 100,000 keys | 282.41 | 10.04 | 28 |
+| `scanEvidence` | 100,000 keys | 302.57 | 12.24 | 25 |
+| `scanFacts` | 1 of 100,000 keys | 476.37 | 10.04 | 47 |
+| `scanFacts` | 100,000 keys | 829.51 | 12.24 | 68 |
+| `getTopology` |  | 1.50 | 0.02 | 85 |
+| `getNodeStatuses` |  | 6.61 | 0.02 | 373 |
+| `factd status` |  | 757.65 | 67.54 | 11 |
+| `factd node list` |  | 1309.67 | 67.54 | 19 |
+| `factd subscription list` |  | 1327.68 | 67.54 | 20 |
+| `factd get` | 1 key | 867.66 | 67.56 | 13 |
+| `factd get` | 1 MiB | 913.11 | 68.28 | 13 |
+| `factd get` | 10,000 keys | 1396.54 | 68.78 | 20 |
+| `factd lookup` | 1 key | 1161.54 | 67.56 | 17 |
+| `factd lookup` | 10,000 keys | 1413.67 | 68.78 | 21 |
+| `factd explain` | 1 input | 903.93 | 67.56 | 13 |
+| `factd explain` | 10,000 inputs | 982.87 | 68.78 | 14 |
+| `factd export evidence` | 100,000 keys | 2580.33 | 79.77 | 32 |
+| `factd export definitions` | 100,000 keys | 3227.43 | 79.77 | 40 |
+| `factd backup create` | 100,000 keys | 2752.79 | 92.01 | 30 |
+| `factd put` | 1 key | 568.67 | 67.84 | 8 |
+| `factd put` | 1 MiB | 679.99 | 70.01 | 10 |
+| `factd delete` | 1 key | 628.11 | 67.84 | 9 |
+| `factd define` | 1 key | 558.81 | 67.84 | 8 |
+| `factd redefine` | 1 key | 556.41 | 67.84 | 8 |
+| `factd invalidate` | 1 key | 619.88 | 67.84 | 9 |
+| `factd function set-version` |  | 1044.47 | 67.84 | 15 |
+| `factd hold set` |  | 978.90 | 67.84 | 14 |
+| `factd subscription create` |  | 847.29 | 67.84 | 12 |
+| `factd import` | 1 key | 1246.84 | 67.84 | 18 |
+| `factd import` | 100,000 keys | 1999.31 | 84.46 | 24 |
+| `put` | 1 key | 2.25 | 0.32 | 7 |
+| `put` | 1 MiB | 18.95 | 2.49 | 8 |
+| `putAll` | 10,000 keys | 57.44 | 1.98 | 29 |
+| `publish, flush` | 10,000 keys | 142.04 | 1.98 | 72 |
+| `compareAndSet` | 1 key | 1.50 | 0.32 | 5 |
+| `delete` | 1 key | 1.44 | 0.32 | 4 |
+| `setFunctionVersion` |  | 1.49 | 0.32 | 5 |
+| `setHoldPolicy, removeHoldPolicy` |  | 3.25 | 0.64 | 5 |
+| `subscribe, unsubscribe` |  | 13.27 | 0.64 | 21 |
+| `invalidate, lookup` | 1 repair | 5.58 | 0.68 | 8 |
+| `invalidate, lookup` | 1 repair of 10,000 inputs | 54.90 | 3.56 | 15 |
+| `redefine` | 1 key | 5.22 | 0.32 | 16 |
+| `define` | 1 key | 3.91 | 0.32 | 12 |
+| `deleteFact` | 1 key | 1.49 | 0.32 | 5 |
+| `defineAll` | 10,000 keys | 16.19 | 1.98 | 8 |
+
+The worst ratios are the calls whose floor is a few round trips, where waking threads dominates. Among the large inputs, they are the
+`Publisher`, which takes 2.5 times as long as `putAll`, and `scanFacts`, which reads one shard after another.
+
+#### Waits and listings
+
+These rows are from one run each, with a million facts. Three nodes, the worker and the client shared a virtual machine with 8 cores.
+Its round trip was about 0.09 ms, and its fsync about 0.14 ms.
+
+| Call | Input | Median, ms | Floor, ms |
+| --- | --- | --- | --- |
+| `put, waitForRepairs` | 1 dependent | 10.9 | 0.9 |
+| `put, waitForRepairs` | 1,000,000 dependents | 4,147 | 241 |
+| `put, GET /v1/repairs` | 1 dependent | 13.4 | 0.9 |
+| `factd put --wait` | 1 dependent | 564 | 44 |
+| `factd wait` | 1 dependent | 894 | 43 |
+| `listFacts` | 100 FAILED beside 1,000,000 VALID | 320 | 100 |
+| `GET /v1/list` | The same | 337 | 100 |
+| `factd list` | The same | 1,419 | 143 |
+| `listDependents` | 1 dependent | 6.1 | 0.2 |
+| `listDependents` | 1,000,000 dependents | 4,071 | 117 |
+| `GET /v1/dependents` | The same | 7,614 | 117 |
+| `factd dependents` | The same | 11,088 | 160 |
+| `lookupConsistent` | 100 keys | 3.5 | 0.2 |
+| `deployFunctionVersion` | | 9.7 | 0.5 |
+| `GET /metrics` | | 18.9 | 0.1 |
+| `put, notice with value` | 1 dependent | 18.3 | 0.7 |
+
 ## Release 0.5.0 against 0.4.0
 
-This is what the bug fixes cost. [Performance](../docs/performance.md#cost-of-the-fixes-in-050) has the latest comparison, of `f044397` and `12327e2`.
+This is what the bug fixes cost. [The previous section](#cost-of-the-fixes-in-050) has the latest comparison, of `f044397` and `12327e2`.
 Its causes were not profiled.
 
 Earlier, release 0.4.0 (`f044397`) and a build of 0.5.0 (`f0352b7`) ran the first 67 s of `fulwood-small.json`
@@ -169,7 +410,7 @@ bin/factd bench --workload workloads/dynamic-routing.json --duration 5 --report 
 bin/factd bench --workload workloads/deep-chain.json --duration 26 --report report.json
 ```
 
-These [other graph shapes](../docs/benchmark.md#further-workloads) were measured separately, **not on `7d8f309`**.
+These [other graph shapes](../workloads/README.md) were measured separately, **not on `7d8f309`**.
 [Dynamic graphs](dynamic-graphs.md) has the details. Times are in ms.
 
 | Workload, code and host wait | Storm | Recovery | Floor | Stale-hit p99 |
