@@ -129,9 +129,22 @@ The modelled worker used to flush every 20 ms, as the SDK once did. The counts u
 One run had a fifth of the fleet's facts and lookups, on one machine with 32 vCPUs, whose host withheld 205 s of CPU time. Nothing was refused and no answer was wrong, but the machine was saturated: the median lookup took 7.6 s, and
 the storms 9 and 14 s. The workers used 572 s of CPU time, the clients 270, and the servers 255. That was before the SDK sent from the calling thread.
 
+## A tick that follows the round trip
+
+`experiments/fleet/congested-tick.patch` lets a client whose nodes are all congested tick four times in a round trip, instead of every 2 ms. `small-fleet.json` ran for 22 s, with storms at 1, 11 and 15 s,
+on 3 saturated cores of a loaded machine, in three alternating runs. The thread counters cover the last two storms.
+
+| | Before | With the patch |
+| --- | --- | --- |
+| Context switches of the clients' I/O threads, thousands a second | 3.4, 3.2, 2.6 | 2.0, 1.8, 1.3 |
+| Their cores | 0.19, 0.17, 0.23 | 0.16, 0.16, 0.16 |
+| Lookup p50, ms | 94, 128, 590 | 124, 130, 225 |
+| Third storm, ms (floor 2,853) | 4,616, 4,832, 9,682 | 5,221, 5,099, 7,256 |
+
+So the tick causes about 40% of those switches, but they are cheap ones: the patch saves about 1% of the cores, and no latency improved. **Not adopted**, because it also delays hedging. It has not run on the whole fleet.
+
 ## Remaining
 
-1. Let the tick of a congested client follow its round trip, as its hold does.
-2. Keep a worker's home while its leader is short of CPU time, and give homes to nodes instead of shards.
-3. A client sends lookups to few nodes, but still connects to all, and so does a worker.
-4. The first storm of a hot tag, and 1,000 workers and 2,000 clients on separate machines.
+1. Keep a worker's home while its leader is short of CPU time, and give homes to nodes instead of shards.
+2. A client sends lookups to few nodes, but still connects to all, and so does a worker.
+3. The first storm of a hot tag, and 1,000 workers and 2,000 clients on separate machines.
