@@ -1,4 +1,7 @@
-# Preparing `fulwood-10x-live.json`
+# Running `fulwood-10x-live.json`
+
+The full size ran once, with every answer right and nearly every speed target missed. [The run](#the-full-size) and [where its time goes](#where-the-time-goes) follow the preparation.
+[evidence-path.md](evidence-path.md#design-for-400-million-records-and-1000-nodes) has the design for 400 million evidence records and 1,000 nodes.
 
 ## Questions for separate machines
 
@@ -14,6 +17,8 @@
    and does the fleet hold on 9 servers, and with 1,000 workers and 2,000 clients?
 6. **Do smaller root entries raise the write rate and shorten barriers under a backlog?** The gain would come from overlapping the transfers, syncs and applies of different machines, and loopback has
    no transfer time. Five voters and one learner of 8 cores, with 20 cores of clients, are the smallest cluster with the target's root group.
+7. **Does a server with the target's data restart within 45 s on the released code?** The restart was rewritten after the full-size run, and measured only with less data and without traffic.
+   The quarter gives each server the same data and writes, so six servers of 8 cores and 32 cores of clients answer it.
 
 ## Power loss
 
@@ -31,7 +36,7 @@ Found by reading, before any large run.
 | Every write went to every checker partition: 24.5 million writes, 80 times. That is about 70 GB from the coordinator, and gigabytes of heap in each worker. | A record that only leaf facts read goes to their partition alone. The first write of each revision still goes to all, because it bounds what a later read may return. |
 | The report sorted all writes once for each storm. | Only a graph with `switch_on` needs that. |
 | Each revision was announced to 14 processes. | At most 200 a second are. |
-| One SDK client sent all writes. Its window of 4,096 ended near 45,000 a second, and its backlog also made the storms time out. | A busy family has its own clients, selected by key. The runs below had one for each 25,000 writes/s, and the default is now twice as many, **which has not run on separate machines**. |
+| One SDK client sent all writes. Its window of 4,096 ended near 45,000 a second, and its backlog also made the storms time out. | A busy family has its own clients, selected by key. The runs below had one for each 25,000 writes/s, and the default is now twice as many. |
 | `max_stale_ms` was 163 s in a churn that recovered after 20 s. A fact's last repair was seen before the last acknowledgement, so the time to its next, unrelated commit counted. | A gap ends with the recovery at the latest. |
 
 The last two rows were found by the runs. At a quarter of the size, the final read takes 50 s, distributing the history 43 s, the check 110 s, and the report 80 s. Only the last grows with the cluster.
@@ -88,26 +93,92 @@ The simulation draws at most six founding nodes, so **its seeds do not reach for
 | Refused lookups | 4.5% | None |
 | Operations checked, without a violation | 434 million | 475 million |
 
-[docs/scaling.md](../docs/scaling.md) has the second run. It preceded `9301793f`, which lifts a limit on input waits under steady writes, so its storms and its churn may be worse than the present code's.
+In the second run, lookups had a p50 of 34 ms and a p99 of 230 ms. A storm took 3.2x with paused workers, 4.7x with the root leader killed, 2.4x with a zone lost and 8.8x during churn.
+One worker had no commit on some shard for 6.7 s after the leader's kill. That run preceded `9301793f`, which lifts a limit on input waits under steady writes, so its storms and its churn may be worse than the present code's.
 
 **The first run lost half of its shards for 180 s.** The workload kills the root leader at 111 s for 10 s, and a zone at 161 s. The first node had not opened its shards by then, so they had one replica left.
 When it had, no takeover was granted, because the zone's nodes were starting and sent heartbeats. That part is fixed. In the second run the zone was that of the first node, so nothing overlapped.
 
-## What is left, in the order of risk
+## The full size
 
-1. **The restart is serial**, and takes 65 to 97 s where the workload leaves 40. Unless the two faults hit one zone, expect 9 of 72 shards to be unavailable for 25 to 60 s.
+One run at `c341f498`, with `--check-on-workers --warmup 8 --load-generators 8`. [docs/scaling.md](../docs/scaling.md) has the machines and the figures.
+It checked 1,658,993,444 operations, 10 million of them constrained lookups, and found no violation. All 963 million notices arrived.
 
-   | Step | s | Next step |
-   | --- | --- | --- |
-   | Root snapshot, on one thread | 20-25 | Insert by partition on several threads. A third is the first access to memory. |
-   | Root log, and catching up with 100,000 writes/s | 30-45 | Apply in parallel while nobody reads, or snapshot more often. |
-   | Shard snapshots, in parallel | 12-15 | Read them during the first two steps. Replicas may open only after a barrier, but loading a verified file needs none. |
-   | Shard logs | 5-10 | |
+| Phase | s | Note |
+| --- | --- | --- |
+| Load | 876 | The servers used 4 of their 8 cores for the facts, and 1.6 for the evidence. |
+| Traffic, and the wait for the restarted zone | 296 | |
+| Final read | 65 | The servers are free after it. |
+| Distributing the history; the check | 48; 117 | Each subscriber had written about 11 GB. |
+| Report | 340 | Only the coordinator is needed. It maps 12 GB of samples, and scans the lookups six times for each storm. Its heap of 24 GiB left too little page cache. |
 
-   Only a design in which the shards vote before the root has caught up makes this time independent of the evidence. It needs the current layout from a peer, and a rule that such a replica does not lead.
-2. **Writes have no headroom.** The server admits 16,384 at once, so 100,000 a second need a latency below 160 ms. Log syncs took 0.1 to 1.2 s on some nodes, probably beside snapshots, and the backlog then reached the clients' timeout.
-3. **Churn:** writes were held for up to 9 s, and an unrelated storm took 8.8 times its floor. After the root leader's kill, one worker had no commit on some shard for 6.7 s. Neither was analyzed.
-4. **The load** will take 4 minutes for the evidence and at least 7 for the facts. The servers were half idle: the busiest shard loop of one used 40% of a core.
-5. **Leaderships move without a fault**, 13 to 72 times in a load. Each logged cause was a slow response or disk, on machines that lost CPU time to their hosts.
+The benchmark needed no change. The clients were oversized: a load machine used 0.9 of its 4 cores, a subscriber 0.8 of 8 and a worker machine 1.7 of 4.
 
-Not run: peak commits on 6 and 24 servers, the fleet on 9 nodes or with 2,000 clients, and the rebuild of an empty node at this size.
+**The machines were poor.** The hosts took a mean of 0.9 cores from each server during the traffic, and 3 to 5 cores from two to four servers at a time. A TCP echo between idle processes had a p50 of 3.7 ms
+and a p99 of 38 ms, against 13 ms in the quarter's run. No run separates that from the cluster's size, so the figures bound the product only from below.
+
+## Where the time goes
+
+| Measure | Roofline | Measured | The limit |
+| --- | --- | --- | --- |
+| Storm | 2.86 s of computation. The steady writes take about an eighth of the slots and sleeps overshoot by 0.6 ms, so about 3.8 s. | Half of the facts in 3 to 5 s, 90% in 7 to 13 s, the last in 18 to 54 s | The slowest leader |
+| Single writes | 264,000/s, on a quiet machine without facts | 66,000/s | The root leader's thread, and 16,384 admitted writes at 250 ms |
+| Evidence load | 569,000 records/s on that machine | 195,000/s | The root window of 1.7 MB. The leader's thread was 48% busy, and each voter sent 45 to 57 MB/s. |
+| Fact load | About 1.2 million/s, if the servers had used all their cores | 610,000/s | All defines pause while any shard has 200,000 stale facts. |
+| Lookup | Two or three round trips: 10 ms | p50 of 60 ms; a p99 of 110 to 210 ms between storms | Not isolated. A barrier waits until its node has applied the newest root entries, and about 30 arrived each second. |
+| Restart | 12 GB of files and 20 GiB of first accesses to memory | 63 to 105 s for the eight nodes | Root snapshot 20 to 30 s, root log and catch-up 35 to 75 s, shards 7 to 14 s |
+
+**A storm ends with its slowest leader.** The facts are spread evenly, so each of the 24 leaders has 125,000. A server that kept its cores repaired them in 4.5 s, at 30,000 a second with its loops under half busy.
+One that lost 3.6 cores to its host made 12,000 a second. The steady writes need about 6,000 of those, and the next storm came after 10 s, so its backlog grew, and the first three storms all ended on the same few shards.
+That is why they took 16 to 19 times the floor, and the later ones, which had faults but were further apart, 6 to 11 times.
+
+The product does notice such a node, and handed over its leaderships 65 times. But the three shards of a node have the same two other replicas, so one neighbor then leads five or six shards,
+and needed 9 s with 6 of its 8 cores busy. A shard leadership costs CPU time only on its leader, and nothing moves it according to the backlog.
+
+**The profile is flat.** In the shard loops of a server under traffic, starting repairs takes 20%, the search for the dependents of 100,000 changed keys a second about 20%, remote inputs 18%, results 9% and sockets 12%.
+No method has over 5%. The search runs on all nine replicas and is bound by cache misses. The JVM used 3.4 to 4 cores, and the tunnel and the kernel about 1.5 more.
+
+**A storm's write waits behind the steady writes.** One was acknowledged after 8.4 s, and the one during churn timed out. All writes share one queue at the node, with no priority for the rare ones.
+
+## Smaller root entries gain nothing
+
+The leader's thread was only 60 to 70% busy in the full-size run, and committed about 30 entries a second, half of them reserved indexes. So the 16,384 admitted writes traveled as two entries,
+whose transfer, sync and apply could not overlap. The guess was that entries of 128 KiB, with only the byte window limiting their number, would raise the rate and shorten the barriers.
+
+`experiments/evidence/write-overload.json` offers 125,000 writes a second to six servers. The variants of `entry-size.patch` ran in turn on the same machines, at `31e78f3d`. No run had a violation.
+
+| Variant | Writes/s that succeeded | Lookup p50, ms | Lookup p99, ms |
+| --- | --- | --- | --- |
+| Unchanged | 97,700; 85,200; 105,500 | 17; 11; 13 | 122; 82; 100 |
+| Entries of 128 KiB | 107,200; 80,100; 91,000 | 11; 17; 25 | 62; 164; 163 |
+| The same, and 32,768 admitted writes | 87,500; 85,800; 83,200 | 10; 11; 11 | 54; 57; 80 |
+
+**The guess was wrong, at least on six servers**, and the first round alone would have confirmed it. The leader's thread was 80 to 94% busy in the seven runs that profiled it, at about 9 µs a write: a third to apply, a third to admit and
+answer the writes of its own clients, a sixth to build the entry, and a tenth to order them. Much of that is cache misses on messages that another thread has parsed.
+A larger window lowers the rate, because writes then outlast the 250 ms after which they are scanned and sent again. Its shorter lookups are unexplained. Neither variant was adopted.
+
+## Peak commits and the fleet
+
+Single runs at `c341f498` on the machines of the full-size run, without a violation. The peak runs are those of the [scaling curve](scale-runs.md#scaling-curve), with phases of 8 s and two worker processes on each machine of 4 cores.
+
+| Servers | Commits/s | Of linear | Server CPU time a commit | Elections |
+| --- | --- | --- | --- | --- |
+| 6 | 244,500 | | 72 µs | 0 |
+| 24 | 470,300 | 48% | 138 µs | 18 |
+
+On 24 servers, one round filled the phase. Its first 4 s made 700,000 commits a second, and the last 3 s waited for four servers that had lost about 3 cores each. With six servers, half of a fact's inputs are on
+its own node, and with 24 an eighth. The lookup phases were limited by their few load generators.
+
+The fleet's runs are limited by packets. With 2,000 clients, each of the three servers sent 18,000 to 21,000 a second, and the p99 of the TCP echo itself was 1.1 s. On nine servers they sent 12,000 to 20,000, with an echo p99 of 38 ms.
+
+## What is left
+
+None of these was built. They are in the order of their expected gain.
+
+1. **Move repair work by backlog.** A leadership should go to the replica with the most idle CPU time, and a node's shards should have more than two neighbors. Smaller shards would let the load split finer.
+2. **Keep the root leader's thread for ordering.** The receiving thread can encode a batch of writes once, so that the leader handles bytes and hashes, as the followers now do when they apply.
+3. **Search for dependents in batches with prefetches**, or only on the leader, with followers replaying its result.
+4. **A restart that does not wait for the evidence.** Shards could vote before the root has caught up. That needs the current layout from a peer, and a rule that such a replica does not lead.
+5. **A queue for each client's writes**, so that a rare write does not wait behind a backlog.
+
+Not run: the rebuild of an empty node at this size.
