@@ -118,7 +118,7 @@ The last run's JVMs were still compiling at its end, so it probably lacked CPU t
 | Change | Result |
 | --- | --- |
 | A worker's flushes follow the [pacing rule](pacing.md), instead of being at least 2 ms apart. | `idle-chain.json` with 2,000 chains, three alternating runs on 3 cores of a loaded machine: the median time to the last notice was 156, 171 and 182 ms before, and 142, 168 and 130 ms after. The ranges overlap, so that is a direction only. |
-| Above seven nodes, a worker probes each idle stream less often, about 10 in all each second. | At 30 nodes that is computed to be a fifth of the probes, and a failed route is noticed 2.4 s later. Not measured. |
+| Above seven nodes, a worker probes each idle stream less often, about 10 in all each second. | At 30 nodes that is computed to be a fifth of the probes, and a failed route is noticed 2.4 s later. With 16 nodes, it [saved 60%](isolated-gains.md). |
 | `withZone` | A preference in the order of the nodes. Python has none. |
 | A worker keeps its turn until a batch is 50% or 75% of its leases, instead of 25% | 0.392 and 0.384 worker messages for each commit instead of 0.404, in virtual time with 160 workers. Not adopted. |
 
