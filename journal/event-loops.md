@@ -82,6 +82,15 @@ The kill caused gaps of 149 ms for lookups, 764 ms for writes and 802 ms for com
   scales the loads of such a thread so that its busiest shard counts as a whole thread.
 - Three nodes and their clients saturate 4 cores at 1,000 commits/s. Every variant then uses all cores, and fewer wake-ups show only as smaller batches, so such runs rank nothing.
 
+## The missed targets against their rooflines
+
+| Target | Roofline | Where the rest goes | Designs that were tried |
+| --- | --- | --- | --- |
+| A Raft entry: 550 µs of CPU time, and a commit in 0.6 ms | The three syncs alone take 400 to 440 µs of CPU time, and one takes 0.3 ms. | [Nine wake-ups of the loops](raft-host.md#where-an-entrys-time-goes) | SOFAJRaft; factd's core on the shards' loops; [other methods of writing](raft-entry-cost.md); [one log for the node](raft-log-store.md) |
+| A level of an idle chain: 2 ms | A commit, a barrier and a worker's round trip in series: about 1.2 ms, by estimate | About 14 wake-ups with cold caches, at 50 to 100 µs each plus their sends | Timers; [pure self-clocking; a token bucket](pacing.md). Leases before an input has committed were not built. |
+| An idle node with 1,024 replicas: 0.1 cores | The Raft heartbeats alone take 0.06 to 0.13 cores. | Of 0.26 cores in one run on a busy machine, the node thread took 0.11 for its visits of each replica every 100 ms, `peer-io` 0.06 and the shard thread 0.06. | A thread for each shard; shared loops; slow ticks for idle leaders; aligned heartbeats. One heartbeat for all idle groups of two nodes, and reports that only changes update, were not built. |
+| The first storm's lookup p99: 5 ms | Later storms, with compiled code, have 4 to 6 ms. | Compilation and deoptimization | [Compiler priorities, an AOT cache, and no uncommon traps](jvm-options.md#the-first-storm). A warm-up storm was not ported from [an earlier attempt](unreleased-speed-work.md). |
+
 ## Remaining work
 
 1. The node threads use about 1 core of the steady 3.5, half of it in sends and wake-ups. Each of 200 evidence writes a second takes about a dozen messages, and a barrier round still builds maps and sorted lists.
