@@ -17,6 +17,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 final class CandidateChecker {
   // Well above the leases of one step, so that few dependents start before their inputs are found.
   private static final int STEP_SIZE = 256;
+  // A waiting lookup's repairs queue behind some 25 steps. See journal/waiting-lookups.md.
+  private static final int STORM_STEP_SIZE = 64;
   // A shard may have this many stale facts, however short of memory its node is.
   private static final int MIN_STALE_COUNT = 1024;
 
@@ -33,6 +35,7 @@ final class CandidateChecker {
   private final CoalescedTask step;
   private final CandidateBatch batch = new CandidateBatch();
   private final RecordBuffer buffer = new RecordBuffer();
+  private boolean isFindingStorm;
 
   CandidateChecker(
       LeaderTerm term,
@@ -58,6 +61,11 @@ final class CandidateChecker {
     this.step = new CoalescedTask(term.loop(), this::runStep);
   }
 
+  /** Whether the last step found many stale facts, and the search goes on. */
+  boolean isFindingStorm() {
+    return isFindingStorm;
+  }
+
   void queueStep() {
     // A step may log deletes and redefinitions.
     if (finder.hasWork() && !term.log().isFull()) {
@@ -69,7 +77,8 @@ final class CandidateChecker {
     int staleCount = staleFacts.getCount();
     // The search waits until repairs have freed rows. Deletes go on, since they end a shortage.
     boolean isPaused = staleCount >= MIN_STALE_COUNT && !admission.hasCapacityForRows();
-    int budget = STEP_SIZE;
+    int stepSize = isFindingStorm ? STORM_STEP_SIZE : STEP_SIZE;
+    int budget = stepSize;
     while (budget > 0 && (isPaused ? finder.findDefinition(batch) : finder.findBatch(batch))) {
       LongArrayList hashes = batch.getFactHashes();
       budget -= 1 + hashes.size();
@@ -91,7 +100,9 @@ final class CandidateChecker {
         case FUNCTION_VERSION -> staleFacts.queueFactsOfReplacedVersions();
       }
     }
-    admission.recordAddedRows(Math.max(0, staleFacts.getCount() - staleCount));
+    int addedCount = Math.max(0, staleFacts.getCount() - staleCount);
+    admission.recordAddedRows(addedCount);
+    isFindingStorm = finder.hasWork() && addedCount >= stepSize / (isFindingStorm ? 8 : 4);
     finder.endTurn();
     if (!isPaused || budget <= 0) {
       queueStep();

@@ -15,6 +15,13 @@ final class Scheduler {
   private static final int STEP_SIZE = 96;
 
   /**
+   * While a storm is being found, the loop is saturated, and most started tasks only request their
+   * inputs. Short steps then keep the repairs of waiting lookups from queuing behind those
+   * requests. See journal/waiting-lookups.md.
+   */
+  private static final int STORM_STEP_SIZE = 8;
+
+  /**
    * Leases follow a barrier and a leadership check by at most this time. No promise depends on the
    * clock: the commit has a check of its own.
    */
@@ -85,11 +92,12 @@ final class Scheduler {
   }
 
   /** Only {@code step} calls it. */
-  void runStep() {
+  void runStep(boolean isFindingStorm) {
+    int stepSize = isFindingStorm ? STORM_STEP_SIZE : STEP_SIZE;
     long now = term.loop().getNanoTime();
     long maxLeaseBytes = host.getMemoryAdmission().getBudgets().getMaxLeaseBytes();
     int count = 0;
-    for (Task task; count < STEP_SIZE && (task = selectTask()) != null; count++) {
+    for (Task task; count < stepSize && (task = selectTask()) != null; count++) {
       boolean hasWorker = task.function.getWorkerCount() > 0;
       Offer offer = hasWorker ? findOffer(task, now) : null;
       if (hasWorker && offer == null) {
@@ -107,9 +115,9 @@ final class Scheduler {
         pauseFunction(task);
       }
     }
-    hasBacklog = queue.restoreGroups() || count == STEP_SIZE;
+    hasBacklog = queue.restoreGroups() || count == stepSize;
     workers.sendLeases(now);
-    if (count == STEP_SIZE) {
+    if (count == stepSize) {
       requestStep();
     }
   }

@@ -165,7 +165,7 @@ public final class ShardRepairs {
   }
 
   private void runScheduler() {
-    scheduler.runStep();
+    scheduler.runStep(checker.isFindingStorm());
   }
 
   private void runPublisher() {
