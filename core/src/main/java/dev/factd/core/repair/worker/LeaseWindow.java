@@ -20,6 +20,13 @@ final class LeaseWindow {
   private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_LEASES_PER_SLOT = 128;
 
+  /**
+   * A shard with this many leases for each slot, and at least {@link #MAX_LEASES_PER_SLOT}, borrows
+   * no further slots. A worker does not count the leases that are queued in its stream, so every
+   * shard of a slow stream would otherwise borrow all slots. See journal/flat-batches.md.
+   */
+  private static final int MAX_BORROWING_LEASES_PER_SLOT = 8;
+
   /** The results of all prefetched leases may be in memory at once. */
   private static final int MAX_RESULT_BYTES_PER_SLOT = 256 << 10;
 
@@ -29,6 +36,7 @@ final class LeaseWindow {
   private long roundTripNanos;
   private double usedSlots;
   private int wholeSlotCount;
+  private int leaseCount;
   // What the shard may use because the other shards leave it, if that exceeds its equal share.
   private double borrowedSlots;
 
@@ -55,11 +63,13 @@ final class LeaseWindow {
       wholeSlotCount++;
     }
     usedSlots += slots;
+    leaseCount++;
     return slots;
   }
 
   void releaseSlots(double slots) {
     usedSlots -= slots;
+    leaseCount--;
     wholeSlotCount -= (int) slots;
   }
 
@@ -70,8 +80,11 @@ final class LeaseWindow {
    */
   double getUsage(int slotCount, int shardCount, long position) {
     long wholeShare = (position + 1) * slotCount / shardCount - position * slotCount / shardCount;
+    boolean mayBorrow =
+        leaseCount < Math.max(MAX_LEASES_PER_SLOT, MAX_BORROWING_LEASES_PER_SLOT * slotCount);
     return Math.max(
-        usedSlots / Math.clamp(borrowedSlots, (double) slotCount / shardCount, slotCount),
+        usedSlots
+            / Math.clamp(mayBorrow ? borrowedSlots : 0, (double) slotCount / shardCount, slotCount),
         wholeSlotCount / Math.max(Math.floor(borrowedSlots), (double) Math.max(1, wholeShare)));
   }
 

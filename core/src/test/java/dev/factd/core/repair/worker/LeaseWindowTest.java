@@ -18,4 +18,18 @@ class LeaseWindowTest {
 
     assertThat(leaseCount).isEqualTo(expectedCount);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1, 128", "40, 320", "1000, 8000"})
+  void leasesThatTheWorkerHasNotReceivedBorrowABoundedWindow(int slotCount, int expectedCount) {
+    LeaseWindow window = new LeaseWindow();
+
+    int leaseCount = 0;
+    while (window.getUsage(slotCount, 32, 0) < 1) {
+      window.acquireSlots(20_000, 100, slotCount);
+      window.resize(slotCount, ++leaseCount, 0);
+    }
+
+    assertThat(leaseCount).isEqualTo(expectedCount);
+  }
 }
