@@ -129,10 +129,10 @@ and a p99 of 38 ms, against 13 ms in the quarter's run. No run separates that fr
 | Restart | 12 GB of files and 20 GiB of first accesses to memory | 63 to 105 s for the eight nodes | Root snapshot 20 to 30 s, root log and catch-up 35 to 75 s, shards 7 to 14 s |
 
 **A storm ends with its slowest leader.** The facts are spread evenly, so each of the 24 leaders has 125,000. A server that kept its cores repaired them in 4.5 s, at 30,000 a second with its loops under half busy.
-One that lost 3.6 cores to its host made 12,000 a second. The steady writes need about 6,000 of those, and the next storm came after 10 s, so its backlog grew, and the first three storms all ended on the same few shards.
-That is why they took 16 to 19 times the floor, and the later ones, which had faults but were further apart, 6 to 11 times.
+One that lost 3.6 cores to its host made 12,000 a second. The steady writes need about 6,000 of those, and the next storm came after 10 s, so its backlog grew, and the rest of each storm competed with the next.
+The first three therefore took 16 to 19 times the floor, and the later ones, which had faults but were further apart, 6 to 11 times.
 
-The product does notice such a node, and handed over its leaderships 65 times. But the three shards of a node have the same two other replicas, so one neighbor then leads five or six shards,
+Such a node notices that it is slow, and hands over its leaderships, which happened 68 times. But the three shards of a node have the same two other replicas, so one neighbor then leads five or six shards,
 and needed 9 s with 6 of its 8 cores busy. A shard leadership costs CPU time only on its leader, and nothing moves it according to the backlog.
 
 **The profile is flat.** In the shard loops of a server under traffic, starting repairs takes 20%, the search for the dependents of 100,000 changed keys a second about 20%, remote inputs 18%, results 9% and sockets 12%.
@@ -142,7 +142,7 @@ No method has over 5%. The search runs on all nine replicas and is bound by cach
 
 ## Smaller root entries gain nothing
 
-The leader's thread was only 60 to 70% busy in the full-size run, and committed about 30 entries a second, half of them reserved indexes. So the 16,384 admitted writes traveled as two entries,
+The leader's thread was only 60 to 70% busy in the full-size run, and committed about 30 entries a second, probably half of them reserved indexes. So the 16,384 admitted writes traveled as two entries,
 whose transfer, sync and apply could not overlap. The guess was that entries of 128 KiB, with only the byte window limiting their number, would raise the rate and shorten the barriers.
 
 `experiments/evidence/write-overload.json` offers 125,000 writes a second to six servers. The variants of `entry-size.patch` ran in turn on the same machines, at `31e78f3d`. No run had a violation.
