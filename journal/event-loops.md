@@ -101,6 +101,6 @@ The kill caused gaps of 149 ms for lookups, 764 ms for writes and 802 ms for com
 5. The loss of large packets is detected only on the bulk lane, so a group link must time out first. Test that with Raft entries on the links.
 6. Nodes stop at a feature level that they lack, and connect across a range of wire versions. `factd upgrade finalize` raises the level.
 7. The stale-hit p99 is 50 to 66 ms in virtual time, with the fleet's workers, and 190 to 480 ms on real processes. So its cause is probably CPU time, and not the order of repairs. In the first second of the first storm the
-   JIT compilers of three nodes took 4.6 cores. Later storms are slow too, and that was not traced.
+   JIT compilers of three nodes took 4.6 cores. [waiting-lookups.md](waiting-lookups.md) traces the later storms.
 8. An idle node with 1,024 replicas took 0.21 cores in one profiled run. Its node thread has half, of which `MemoryReporter.createReport` is a quarter and the three calls of `getLeadership` for each replica a seventh.
    `LeadershipChecks` also visits every group in each round, with or without waiters.

@@ -61,7 +61,7 @@ The steps were not timed one by one, since the host's contention moved single ru
 | Record views, encoded notices, pending writes as offsets | None that one run could show: 31.9 µs on the shard threads against 32.1, and 11.6 KB against 10.9. Inputs were still converted from objects. |
 | Flat inputs and leases | The lease fell from 4.7 to 0.9 µs, and validation from 7.8 to 4.5 µs together with the flat results. 8.9 KB were allocated in one smaller run. |
 | Version filter, tables by address, reused lookup buffers | Together, from about 470,000 to 730,000 lookups per server CPU second, with the new threads. Resolving inputs hardly changed. |
-| One cache of remote inputs, snapshot buffer | Not measured. With three nodes, every input is local. |
+| One cache of remote inputs, snapshot buffer | The cache has [no gain in time](#the-cache-of-remote-inputs). The buffer was not measured. |
 
 ## Decisions
 
@@ -102,7 +102,7 @@ Remote inputs took about 22%, applying definitions and first commits 15%, barrie
 | A shard near `snapshot-log-bytes` takes a snapshot after up to three times as much log. | None in the first storm of all facts: 6 to 7 CPU seconds for both builds, and 12 in a disturbed run. The one run with two such storms took 6 s for both, where an earlier run of the old build took 12. |
 | Records are read without short-lived readers, and an entry is prefetched 64 records at a time. | 3.8 to 4.1 GB were allocated in a small peak phase, against 4.2 to 4.5, in three alternating runs. The shard threads' time did not change. |
 | `InputCopies` holds pages of bytes, not objects. | None that a load in virtual time could show: 39.8 to 43.9 CPU seconds against 41.4 to 44.2, in three alternating runs. On six servers the objects had taken 4% of the time, and the collector 8%. That was not measured again. |
-| The load runs up to 200,000 stale facts ahead in a shard, not 40,000. | Not measured. |
+| The load runs up to 200,000 stale facts ahead in a shard, not 40,000. | [A loss](isolated-gains.md) on a saturated node. |
 
 Three alternating runs with `--peak-phase 6s --warmup 0s` on 32 vCPUs, each stopped before its check. The later build also has other work on the engine and the loops.
 The host withheld 2 cores from the first run. Only the second run of the later build was fast enough for a second storm, which meets compiled code, so the two hardly differ.
@@ -113,7 +113,7 @@ The host withheld 2 cores from the first run. Only the second run of the later b
 | Commits per server CPU second, thousands | 19.5, 24.6, 23.8 | 24.8, 30.4, 24.7 | 60 |
 | The young collector's CPU seconds for each storm | 7, 5, 6 | 2, 2, 2 | |
 
-With 18 shards, one run gave 421,000 commits a second on 19.6 cores instead of 13.9. No thread was saturated, and the collector took 16% of the time instead of 3%. The cause is unknown.
+With 18 shards, one run gave 421,000 commits a second on 19.6 cores instead of 13.9. No thread was saturated, and the collector took 16% of the time instead of 3%. [The cause](#more-shards) was the leases in flight.
 In one run of `wide-pool.json`, the storms took 1,426, 1,068 and 1,012 ms, against a target of 700.
 
 These were tried and removed:
@@ -124,6 +124,56 @@ These were tried and removed:
 | No priority for a fact that was read once | In virtual time, valid lookups of a storm's facts fell by 0.4 to 2.2 points. |
 | The same, only if the leaders limit the storm | The waits took a quarter less time, which is about 2% of all. Valid lookups fell from 74% to 69%. |
 | The default inlining limits | 290,000 commits a second in one run, with twice the compiler's time. |
+
+## More shards
+
+The leaders' threads are saturated while cores are idle, so more shards should help. At first they did not: 15 and 24 shards gave 338,000 and 323,000 commits a second, with their threads 40 to 58% busy.
+One run with 15 gave 444,000. Three with 18 or 24 gave 185,000 to 262,000, and lost 146 to 341 s to the host.
+
+A temporary trace of each tick showed up to 14,000 leases in each shard, and 200 to 700 ms between the leader and the worker. A shard borrows a worker's slots by its share of the leases that the worker reports.
+That report omits the leases in the stream, so once a queue formed there, every shard borrowed all slots. Those leases survived collections, and the collector took 2 to 3 cores.
+
+`LeaseWindow` now lets a shard borrow only up to 8 leases for each slot. Runs of `fulwood-small.json --peak --warmup 0s` on 32 vCPUs, stopped before their check, all with the [short steps](waiting-lookups.md):
+
+| Build | Commits/s, thousands | Most leases of a shard | Young collector, cores | Server cores |
+| --- | --- | --- | --- | --- |
+| Alternating: 9 shards, no bound | 328, 298 (one round) | 12,200, 8,900 | 0.5, 0.4 | 14.5, 16.2 |
+| 15 shards, no bound | 345, 330 | 13,900, 13,400 | 1.3, 1.7 | 18.2, 18.6 |
+| **15 shards, bound** | **422, 440** | 1,700, 1,100 | 0.6, 0.8 | 19.0, 18.6 |
+| On a quieter host: 9 shards, bound | 396 | 1,000 | 0.3 | 14.6 |
+| The same, and 32 leases a slot in place of 128 | 398 | 800 | 0.4 | 15.1 |
+| 15 shards, bound, 32 leases a slot | 473 | 1,400 | 0.7 | 19.2 |
+| 15 shards, bound, steps of 256 candidates | 475 | 1,500 | 1.0 | 18.9 |
+
+The bound's own gain rests on two pairs, not three. With 9 shards it leaves the rate unchanged, and the workers took 5.0 cores instead of 5.7, in one run each.
+
+**The default stays at 3 shards for each node.** At ordinary load, one run with 15 shards took 169 server CPU seconds against 158 and 168, and its warm stale-hit p99 was 78 to 144 ms against 73 to 93.
+A machine with few cores would have only that cost. A default by the core count was built and dropped: each founding node derives the first layout from its own options, so machines of different sizes would disagree.
+
+## Where the peak stands
+
+The second round of the run with 9 shards and the bound, by second:
+
+| Second | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Commits/s, thousands | 167 | 196 | 332 | 555 | 705 | 545 |
+| Tasks of a shard that wait for an input | 364 | 1,587 | 1,968 | 376 | 0 | 0 |
+
+Without the search and the waits, a leader needs 13 µs for a commit, against the 8 that the target needs. Half of a round goes to the search and to the popular facts, which start before their inputs.
+With 15 shards, 30 of the 32 vCPUs are busy. The servers then take 41 µs for a commit and the benchmark's clients 13, so no shard count can exceed about 590,000 a second on this machine.
+
+## The cache of remote inputs
+
+A switch gave each shard a cache of its own, of the node's whole size. `simulation/bench workloads/fulwood-small.json --scale 0.1 --nodes 12 --duration 14` is deterministic, apart from its CPU time, and ran alternately.
+
+| | A cache for each shard | One for the node |
+| --- | --- | --- |
+| Peer bytes for each commit of the storm | 468 | 432 |
+| Peer messages for each commit of the storm | 5.28 | 5.46 |
+| The storm, ms | 3,104 | 3,119 |
+| CPU seconds of the simulation | 82 with its build, 61, 61 | 51, 63, 63 |
+
+**Sharing saves 8% of the bytes, and no time.** A node has only three leaders, and they need an input at about the same moment. It was not measured on real processes.
 
 ## Next
 

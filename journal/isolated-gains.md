@@ -28,5 +28,5 @@ and counts replace times where they can. So these are gains under that condition
 - The longer log halves the snapshots. The CPU time was lower in each pair, but the ranges overlap.
 - **The larger lead of the load is a loss of 16 to 20% on a saturated node.** It was meant for clusters whose servers are half idle, where it has not been measured alone.
 
-Still without a gain of their own: the forwarding of root entries, which needs many machines; the cache of remote inputs; and the
-[three small changes](evidence-path.md#each-steps-gain) of the evidence table.
+Still without a gain of their own: the forwarding of root entries, which needs many machines, and the
+[three small changes](evidence-path.md#each-steps-gain) of the evidence table. The [cache of remote inputs](flat-batches.md#the-cache-of-remote-inputs) saves bytes, but no time.

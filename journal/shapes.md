@@ -65,5 +65,5 @@ The last did not reduce the waits, so lookups do not cause them. The third row d
 1. A third to a half of `revalue`'s facts wait, for up to 5 s on average, probably because a shard that has finished one level runs ahead of the others. A bound on a flow's open waits, in place of their rate, would move its workers to the shards that lag.
 2. A wait costs a request, a subscription, a re-encoded record and an update, as objects on two leaders. A reader with a local replica of the input needs only a wake-up.
 3. A change of five facts beside `revalue` takes 220 to 530 ms, against a limit of 63. Each of its two levels queues for a barrier and a log entry behind the storm's results.
-4. Under churn on separate machines, writes were held for the full 8 s, and an unrelated storm took 8.8 times its floor ([scale runs](scale-runs.md)). That is not diagnosed.
+4. Under churn on separate machines, writes were held for the full 8 s, and an unrelated storm took 8.8 times its floor ([scale runs](scale-runs.md)). At the [full size](scale-live.md#where-the-time-goes), the leaders of such tails were short of CPU time.
 5. The policy itself misses the limits for churn. In virtual time, `fulwood-small.json --scale 0.05` has a longest stale time of 14.8 s, and the storm beside it takes 2.9 times its floor, with no idle slot.

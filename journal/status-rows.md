@@ -56,6 +56,21 @@ The virtual ones are of 15f8c389, at a scale of 0.1, or 0.02 for `revalue`. No r
 Every real limit is missed. The policy meets the limits of the storms in virtual time, which has unlimited cores, so the real gap is probably CPU time and queuing. [Later runs](shapes.md) were profiled.
 The rows and the index were not timed alone on real processes.
 
+## The missed targets
+
+These targets were set for this design and [flat batches](flat-batches.md) together. [docs/performance.md](../docs/performance.md) has the current figures.
+
+| Target | Roofline | Where the time goes | Designs tried |
+| --- | --- | --- | --- |
+| 850,000 commits/s; 60,000 for each CPU second; 1 KB each | 6 µs a commit | [About 40 µs in nine stages](flat-batches.md#roofline), and [half of a round in the search and in waits](flat-batches.md#where-the-peak-stands) | Flat inputs and leases, encoded notices, three rules against waits, more shards with a bounded window |
+| `wide-pool.json` in 700 ms | 178 ms of computation | Its 300,000 commits take 750 ms at the peak rate, so it has the same limit. | The same |
+| The limits of the shapes | Their floors, and 1.3 to 1.5 times those with the benchmark's real sleeps | [25 ms for each level of a chain](shapes.md#results), in queues on the shard threads | No pacing, more entries in flight, batched requests |
+| A small change behind a storm in 63 ms | Two levels of about 10 ms | Each level queues behind the storm's results for a barrier and a log entry. | Status rows, which removed the passes over the table |
+| A storm of failures like one of values | One write for each fact | [Two starts and two writes](logged-outcomes.md#a-storm-of-failures) | Early cutoff for failures, in two forms |
+| 40 million facts loaded in 80 s | 45 µs a fact on all cores | [About 110 µs](flat-batches.md#what-limits-the-peak): remote inputs, first commits and their postings, barriers | A shared cache of inputs, a longer lead of the load |
+| 300 bytes resident for each replica | [239 in the tables](scale-live.md) | 372 in one run. The rest is the heap, the evidence and the status rows, and was not divided further. | Status rows, a heap target that follows the live data |
+| Churn: 8 s stale, and 1.9x beside it | A pass over the dependents takes 2.9 s with all slots. | The weights of the policy: [virtual time misses it too](shapes.md#next), with no idle slot. | [Eight hold policies, and a single rule](coalescing.md) |
+
 ## Remaining work
 
 1. **Size.** `core.repair` and `core.inspect` have about 14,500 lines. Release 0.5.0 had 11,421, and the target was a quarter less. No method is unused, and nothing serves the old task limit.
