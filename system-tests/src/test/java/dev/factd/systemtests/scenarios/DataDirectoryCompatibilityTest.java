@@ -7,11 +7,13 @@ import static dev.factd.systemtests.scenarios.DataDirectoryWriterMain.BACKUP_DIR
 import static dev.factd.systemtests.scenarios.DataDirectoryWriterMain.CONTENT_FILE;
 import static dev.factd.systemtests.scenarios.DataDirectoryWriterMain.DEPENDENT_COUNT;
 import static dev.factd.systemtests.scenarios.DataDirectoryWriterMain.DISABLE_SWEEP_FLAG;
+import static dev.factd.systemtests.scenarios.DataDirectoryWriterMain.ROLLOUT_FACT_COUNT;
 import static dev.factd.systemtests.scenarios.DataDirectoryWriterMain.SECTIONS;
 import static dev.factd.systemtests.scenarios.DataDirectoryWriterMain.WIDE_INPUT_COUNT;
 import static dev.factd.systemtests.scenarios.Fixtures.TIMEOUT;
 import static dev.factd.systemtests.scenarios.Fixtures.createKeys;
 import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
+import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
@@ -20,8 +22,10 @@ import dev.factd.client.FactdClient;
 import dev.factd.client.LookupOptions;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.PortReservation;
+import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.RolloutState;
 import dev.factd.server.backup.BackupDirectory;
 import dev.factd.server.backup.Restorer;
 import dev.factd.server.config.NodeInfoConverter;
@@ -56,7 +60,8 @@ class DataDirectoryCompatibilityTest {
         "release-0.2.0",
         "release-0.3.0",
         "release-0.4.0",
-        "release-0.5.0"
+        "release-0.5.0",
+        "release-0.6.0"
       })
   void nodeServesAndRepairsStoredContent(String fixtureName) throws Exception {
     Path fixture = findFixture(fixtureName);
@@ -73,15 +78,13 @@ class DataDirectoryCompatibilityTest {
       try (FactdClient client = FactdClient.connect(options)) {
         assertThat(StoredContent.listContent(client))
             .containsExactlyElementsOf(Files.readAllLines(fixture.resolve(CONTENT_FILE)));
-        for (String section : SECTIONS) {
-          checkRepair(client, options, section);
-        }
+        checkRepairs(client, options, fixture);
       }
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "release-0.5.0")
+  @ValueSource(strings = {"release-0.5.0", "release-0.6.0"})
   void restoredNodeServesAndRepairsStoredBackup(String fixtureName) throws Exception {
     Path fixture = findFixture(fixtureName);
     try (PortReservation ports = PortReservation.reserveAny(1)) {
@@ -109,14 +112,68 @@ class DataDirectoryCompatibilityTest {
       assertThat(StoredContent.listRecords(client))
           .containsExactlyElementsOf(
               Files.readAllLines(fixture.resolve(CONTENT_FILE)).stream()
-                  .filter(line -> line.startsWith("evidence ") || line.startsWith("fact "))
+                  .filter(line -> line.matches("(evidence|fact|rollout) .*"))
                   .toList());
-      SECTIONS.forEach(section -> checkRepair(client, options, section));
+      checkRepairs(client, options, fixture);
     }
   }
 
   private static Path findFixture(String name) throws URISyntaxException {
     return Path.of(Resources.getResource(DataDirectoryCompatibilityTest.class, name).toURI());
+  }
+
+  private static void checkRepairs(FactdClient client, ClientOptions options, Path fixture) {
+    boolean hasFormat4State = !fixture.getFileName().toString().matches("release-0\\.[1-5]\\.0");
+    for (String section : SECTIONS) {
+      checkRepair(client, options, section);
+      if (hasFormat4State) {
+        checkRolloutCompletes(client, options, section);
+        checkFailedFactRecovers(client, options, section);
+      }
+    }
+  }
+
+  /** The rest of the rollout recomputes exactly the facts that had not moved. */
+  private static void checkRolloutCompletes(
+      FactdClient client, ClientOptions options, String section) {
+    String function = section + "rollout";
+    List<String> keys = createKeys("fact/" + function + "/", ROLLOUT_FACT_COUNT);
+    List<LookupResult> storedResults = client.lookupAll(keys);
+    assertThat(storedResults)
+        .extracting(LookupResult::getValue)
+        .containsOnly(encodeNumber(1), encodeNumber(2));
+    try (Worker _ = DataDirectoryWriterMain.startRolloutWorker(options, section)) {
+      waitUntil(
+          "the worker has connected",
+          () ->
+              client.listFunctions().stream()
+                  .anyMatch(
+                      info -> info.getFunction().equals(function) && info.getWorkersCount() == 2));
+      client.startRollout(function, 2, 100);
+      assertThat(client.waitForRollout(function, TIMEOUT).getState())
+          .isEqualTo(RolloutState.ROLLOUT_STATE_COMPLETE);
+      for (int index = 0; index < keys.size(); index++) {
+        LookupResult stored = storedResults.get(index);
+        LookupResult result = client.lookup(keys.get(index));
+        assertThat(result.getValue()).isEqualTo(encodeNumber(2));
+        assertThat(result.getVersion() == stored.getVersion())
+            .isEqualTo(stored.getValue().equals(encodeNumber(2)));
+      }
+    }
+  }
+
+  private static void checkFailedFactRecovers(
+      FactdClient client, ClientOptions options, String section) {
+    String key = "fact/" + section + "failed";
+    assertThat(client.listDependents(section + "required"))
+        .toIterable()
+        .extracting(ListedFact::getKey)
+        .containsExactly(key);
+    client.put(section + "required", encodeNumber(5));
+    try (Worker _ = DataDirectoryWriterMain.startFailingWorker(options, section)) {
+      assertThat(client.lookup(key, LookupOptions.waitFor(TIMEOUT)).getValue())
+          .isEqualTo(encodeNumber(5));
+    }
   }
 
   /** Changes a key that the dependents reach only through a stored closure segment. */

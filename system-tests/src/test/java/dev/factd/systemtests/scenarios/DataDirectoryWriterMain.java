@@ -11,6 +11,7 @@ import dev.factd.client.FactdClient;
 import dev.factd.client.NoticeConsumer;
 import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.Definition;
+import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.SubscribeRequest;
@@ -55,6 +56,7 @@ final class DataDirectoryWriterMain {
   static final int WIDE_INPUT_COUNT = 50;
 
   static final int DEPENDENT_COUNT = 8;
+  static final int ROLLOUT_FACT_COUNT = 16;
 
   private final TestCluster cluster;
   private final FactdClient client;
@@ -79,6 +81,21 @@ final class DataDirectoryWriterMain {
   /** The parameters of a fact list its inputs. Only version 2 of "sum" is offered. */
   static Worker startWorker(ClientOptions options) {
     return Worker.builder(options).register("sum", 2, DataDirectoryWriterMain::sumInputs).start();
+  }
+
+  /** Offers versions 1 and 2 of the section's rollout. A fact's value is that version. */
+  static Worker startRolloutWorker(ClientOptions options, String section) {
+    return Worker.builder(options)
+        .register(section + "rollout", 1, _ -> encodeNumber(1))
+        .register(section + "rollout", 2, _ -> encodeNumber(2))
+        .start();
+  }
+
+  /** The function fails while the record {@code section + "required"} is absent. */
+  static Worker startFailingWorker(ClientOptions options, String section) {
+    return Worker.builder(options)
+        .register(section + "failing", Fixtures.copyEvidence(section + "required"))
+        .start();
   }
 
   private static ByteString sumInputs(FactContext context) {
@@ -111,6 +128,8 @@ final class DataDirectoryWriterMain {
     writeSection(SECTIONS.getLast());
     splitShards(4);
     commitInEveryShard();
+    // The listing must not depend on what only this leader knows, such as a failure's message.
+    restartNode(DISABLE_SWEEP_FLAG);
     Files.write(outputDirectory.resolve(CONTENT_FILE), StoredContent.listContent(client));
     Backups.createBackup(cluster.getProcesses(), outputDirectory.resolve(BACKUP_DIRECTORY));
     node.kill();
@@ -199,6 +218,34 @@ final class DataDirectoryWriterMain {
     client.define(Fixtures.createDefinition(prefix + "never-computed", "retired"));
     client.put(section + "rate", encodeNumber(20));
     client.delete(section + "removed");
+    // The time does not pass while the node is stopped.
+    client.put(section + "expiring", encodeNumber(4), Duration.ofDays(20));
+    writePausedRollout(section);
+    writeFailedRun(section);
+  }
+
+  private void writePausedRollout(String section) {
+    String function = section + "rollout";
+    List<String> keys = createKeys("fact/" + function + "/", ROLLOUT_FACT_COUNT);
+    try (Worker _ = startRolloutWorker(cluster.getOptions(), section)) {
+      client.defineAll(Fixtures.createDefinitions(keys, function));
+      cluster.waitUntilValid(keys);
+      client.startRollout(function, 2, 50);
+      client.waitForRollout(function, Fixtures.TIMEOUT);
+      client.pauseRollout(function);
+      cluster.waitUntilValid(keys);
+    }
+  }
+
+  /** Leaves a fact that has no commit, and depends on what its failed run has read. */
+  private void writeFailedRun(String section) {
+    String key = "fact/" + section + "failed";
+    try (Worker _ = startFailingWorker(cluster.getOptions(), section)) {
+      client.define(Fixtures.createDefinition(key, section + "failing"));
+      waitUntil(
+          "the fact is FAILED",
+          () -> client.lookup(key).getStatus() == FactStatus.FACT_STATUS_FAILED);
+    }
   }
 
   private long getLagCount(String subscription) {

@@ -7,10 +7,13 @@ import dev.factd.client.FactdClient;
 import dev.factd.client.LookupOptions;
 import dev.factd.client.NoticeConsumer;
 import dev.factd.protocol.ExplainResponse;
+import dev.factd.protocol.FunctionInfo;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
+import dev.factd.protocol.Rollout;
+import dev.factd.protocol.RolloutState;
 import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.StaleCause;
 import dev.factd.protocol.SubscriptionStatus;
@@ -28,7 +31,7 @@ import java.util.stream.Stream;
 final class StoredContent {
   private StoredContent() {}
 
-  /** Lists the evidence and the facts, which a backup keeps too. */
+  /** Lists the evidence, the facts and the rollouts, which a backup keeps too. */
   static List<String> listRecords(FactdClient client) {
     List<String> lines = new ArrayList<>();
     client
@@ -36,14 +39,19 @@ final class StoredContent {
         .forEachRemaining(
             record ->
                 lines.add(
-                    "evidence %s version=%s value=%s"
+                    "evidence %s version=%s value=%s%s"
                         .formatted(
                             record.getKey(),
                             record.getVersion(),
-                            record.getValue().toStringUtf8())));
+                            record.getValue().toStringUtf8(),
+                            record.getTtlRemainingMs() > 0 ? " expires" : "")));
     client
         .scanFacts("")
         .forEachRemaining(fact -> lines.add(describeFact(client, fact.getDefinition().getKey())));
+    client.listFunctions().stream()
+        .map(FunctionInfo::getRollout)
+        .filter(rollout -> rollout.getState() != RolloutState.ROLLOUT_STATE_NONE)
+        .forEach(rollout -> lines.add(describeRollout(rollout)));
     return lines.stream().sorted().toList();
   }
 
@@ -71,9 +79,15 @@ final class StoredContent {
   private static String describeFact(FactdClient client, String key) {
     LookupResult result = client.lookup(key, LookupOptions.DEFAULT.withStaleValue());
     ExplainResponse fact = client.explain(key);
+    // Only format 4 and later store these.
+    String commit =
+        fact.getCommitTimeMs() == 0
+            ? ""
+            : " commit_time_ms=%s function_version=%s"
+                .formatted(fact.getCommitTimeMs(), fact.getFunctionVersion());
     return String.join(
         " ",
-        "fact " + key,
+        "fact " + key + commit,
         "status=" + result.getStatus(),
         "version=" + result.getVersion(),
         "value=" + result.getValue().toStringUtf8(),
@@ -89,6 +103,17 @@ final class StoredContent {
                 .map(StaleCause::getKey)
                 .sorted()
                 .collect(joining(",")));
+  }
+
+  private static String describeRollout(Rollout rollout) {
+    return "rollout %s state=%s versions=%s->%s target_percent=%s moved_percent=%s"
+        .formatted(
+            rollout.getFunction(),
+            rollout.getState(),
+            rollout.getFromVersion(),
+            rollout.getToVersion(),
+            rollout.getTargetPercent(),
+            rollout.getMovedPercent());
   }
 
   private static Stream<String> describeKeys(List<VersionedKey> keys) {
