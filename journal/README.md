@@ -38,6 +38,7 @@ To understand the design, start with [sharding](sharding.md), [staleness detecti
 | [Logged outcomes](logged-outcomes.md) | How does a failed run survive an election? |
 | [No scan at an election](election-scan.md) | How does a new leader find its stale facts? |
 | [Flat batches](flat-batches.md) | What does a commit cost at peak? |
+| [Waiting lookups](waiting-lookups.md) | Why does a lookup wait so long for a stale fact? |
 | [Where a storm's time goes](shapes.md) | Why do other graph shapes miss their limits? |
 | [Dynamic, wide and deep graphs](dynamic-graphs.md) | What happens when a function's inputs are not the predicted ones? |
 | [Early cutoff](early-cutoff.md) | When can a fact be committed without a run? |
@@ -98,6 +99,7 @@ To understand the design, start with [sharding](sharding.md), [staleness detecti
 | [Fact store](fact-store.md) | RocksDB or an off-heap table? |
 | [Record format](record-format.md) | How small can a fact be? |
 | [Memory limits](memory-limits.md), [counting memory](memory-accounting.md) | How does a node refuse growth before it runs out? |
+| [The restart of a large node](restart.md) | Where does its time go? |
 | [Limits that were missing](limits.md) | Which queues had no bound? |
 | [JVM options](jvm-options.md), [the minimum heap](minimum-heap.md) | Which collector, compiler settings and heap? |
 
@@ -135,6 +137,7 @@ To understand the design, start with [sharding](sharding.md), [staleness detecti
 | [The benchmark](benchmark.md) | How does it check every answer without distorting the times? |
 | [The virtual benchmark](virtual-benchmark.md) | How is a scheduling change measured without noise? |
 | [The baseline](baseline.md), [performance history](performance-history.md) | How fast were earlier versions? |
+| [Isolated gains](isolated-gains.md) | What did changes that landed together gain alone? |
 | [The bottleneck at each size](scale.md) | What stopped larger clusters? |
 | Scale runs [up to 0.3.0](scale-runs.md), and [with live writes](scale-live.md) | What was measured on separate machines? |
 | [Unreleased speed work](unreleased-speed-work.md) | What was tried after 0.4.0, and why was it dropped? |
