@@ -101,7 +101,8 @@ When it had, no takeover was granted, because the zone's nodes were starting and
 
 ## The full size
 
-One run at `c341f498`, with `--check-on-workers --warmup 8 --load-generators 8`. [docs/scaling.md](../docs/scaling.md) has the machines and the figures.
+One run at `c341f498`, with `--check-on-workers --warmup 8 --load-generators 8`. [docs/scaling.md](../docs/scaling.md) has the figures.
+The workers had 20 machines of 4 cores and the load generators 8; the two subscribers and the coordinator had one of 8 cores each.
 It checked 1,658,993,444 operations, 10 million of them constrained lookups, and found no violation. All 963 million notices arrived.
 
 | Phase | s | Note |
@@ -171,6 +172,20 @@ its own node, and with 24 an eighth. The lookup phases were limited by their few
 
 The fleet's runs are limited by packets. With 2,000 clients, each of the three servers sent 18,000 to 21,000 a second, and the p99 of the TCP echo itself was 1.1 s. On nine servers they sent 12,000 to 20,000, with an echo p99 of 38 ms.
 
+## The quarter on the released code
+
+One run at `b44eba4f` answers question 7. It checked 466,920,674 operations without a violation, and [docs/scaling.md](../docs/scaling.md) has its figures. The hosts took up to 4.4 cores from a server,
+and the echo had a p99 of 33 ms, against 13 ms in the run at `ecad8647`. So its worse stock writes (56,000 a second against 79,000) and storms cannot be assigned to the code or to the machines.
+
+**The restart takes 43 s for the root leader and 46 s for a zone of two**, where it took 65 and 97 s. Fewer writes succeeded, though, so there was less to catch up with.
+
+**The next limit is the index.** The killed root leader was ready at 166 s, five seconds after another zone had failed. Some shards had only one replica for that time, which fits the commit gap of 6.2 s.
+Lookups continued, and none was refused. The node then led four shards while it built the reverse indexes of nine. For those four that took until 248 s, which is 14 s for each million facts of a shard, against 2.5 s on an idle machine.
+Its shard loops used 3 to 4.7 cores, 55 to 80% of that in `ReplicaIndex.checkFacts`. A leader finds a stale fact only when the build reaches it, so the storms of 160, 175 and 230 s all ended at 248 s.
+Meanwhile the backlog metric showed only the facts that had been found.
+
+The full-size run and the second quarter missed this, because both of their faults hit one zone.
+
 ## What is left
 
 None of these was built. They are in the order of their expected gain.
@@ -179,6 +194,7 @@ None of these was built. They are in the order of their expected gain.
 2. **Keep the root leader's thread for ordering.** The receiving thread can encode a batch of writes once, so that the leader handles bytes and hashes, as the followers now do when they apply.
 3. **Search for dependents in batches with prefetches**, or only on the leader, with followers replaying its result.
 4. **A restart that does not wait for the evidence.** Shards could vote before the root has caught up. That needs the current layout from a peer, and a rule that such a replica does not lead.
-5. **A queue for each client's writes**, so that a rare write does not wait behind a backlog.
+5. **A leader without an index should first scan for stale facts**, without building postings, which are three fifths of the build's time. Or the snapshot could hold the index.
+6. **A queue for each client's writes**, so that a rare write does not wait behind a backlog.
 
 Not run: the rebuild of an empty node at this size.
