@@ -4,17 +4,20 @@ import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.scenario.Inspections.setVersion;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each task of the leader takes 10 ms, so a pass over its 10,000 other facts would take 1.5 s. */
 class ElectionScanTest {
@@ -39,6 +42,37 @@ class ElectionScanTest {
       var progress = waitForRepairs(context, revision, 700);
       assertThat(progress.getIsScanning()).isFalse();
       assertThat(progress.getStaleCount()).isOne();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restarted node is ready, and can be elected, before it has built its index",
+      withExceptions = OpenBugException.class)
+  void restartedLeaderFindsAStaleFactAsSoonAsItIsReady() {
+    boolean isScanning = isScanningAfterRestart(0);
+
+    assertBugIsFixed(() -> assertThat(isScanning).isFalse());
+  }
+
+  @Test
+  void restartedLeaderFindsAStaleFactOnceItHasBuiltItsIndex() {
+    assertThat(isScanningAfterRestart(30_000)).isFalse();
+  }
+
+  private static boolean isScanningAfterRestart(int electionDelayMillis) {
+    try (TestCluster context = startCluster()) {
+      context.functionVersions.put("risk", 2);
+      context.cluster.crashNode(0);
+      context.cluster.startNode(0);
+      context.cluster.getNode(0).getShardLoop(0).setTaskDuration(10 * MILLISECOND);
+      context.waitUntilReady(0);
+      context.runFor(electionDelayMillis);
+      context.electLeader(SHARD_GROUP, 0);
+
+      long revision = context.putEvidence("rate", 1).getRevision();
+
+      return waitForRepairs(context, revision, 700).getIsScanning();
     }
   }
 
