@@ -35,6 +35,14 @@ One node on 5 cores of a busy machine. A stored data directory is copied before 
 3. The root thread's CPU time fell from 7.7-8.1 s to 5.7-6.3.
 4. **One decoding.** The feed kept only four entries decoded, and a replay receives 256 KiB at once, so it decoded the others twice. The limit is now in bytes too.
 
+## On separate machines
+
+With all four steps, one run of `fulwood-live-quarter.json` restarted a node in 43 s and a zone of two in 46 s, where an earlier run had taken 65 and 97 s. The target is 45 s. The runs had different hosts, and only 56,000
+writes a second succeeded in the later one against 79,000, so its replay was shorter too.
+
+That run also showed what the time to readiness hides. **A node is ready before its reverse index is built**, which took another 83 s under load. A zone failed just then, the node had to lead four shards,
+and two storms took 73 and 88 s. The index checks each fact against the evidence, so it is not preloaded. Adding the postings during the preload, and checking the facts later, was not tried.
+
 ## Not built
 
 | Design | Why not |
