@@ -582,6 +582,16 @@ public final class Rejoin {
         return new Wait("no replica that replied has a log; waiting for nodes " + voters, voters);
       }
     }
+    if (override.isDiskTrusted() && newestState.membership().listAllVoters().size() == 1) {
+      // On disks of different ages, the source and the destination of a move may each be the only
+      // voter. Both would start an epoch, and the later one would discard the other's commits.
+      Set<Integer> hostIds = new TreeSet<>(knownMembers.members().voters());
+      hostIds.addAll(knownMembers.targetVoters());
+      Set<Integer> silentHostIds = round.listSilentNodes(hostIds);
+      if (!silentHostIds.isEmpty()) {
+        return new Wait(describeSilentNodes(silentHostIds), silentHostIds);
+      }
+    }
     Wait takeoverWait = findTakeoverWait();
     if (takeoverWait != null) {
       return takeoverWait;

@@ -30,6 +30,7 @@ import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.oracle.RecoveryChecker;
+import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recoveries may lose writes, so these tests do not close the cluster, which runs the oracle. */
@@ -263,6 +265,37 @@ class RecoveryEpochTest {
         LongStream.rangeClosed(1, 30).filter(RecoveryEpochTest::forceAfterAbandonedMove).count();
 
     assertThat(answerCount).as("runs in which the source has answered").isGreaterThanOrEqualTo(3);
+  }
+
+  /** The source's disk is from during the move, so each of the two disks has one voter: itself. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3, 1500", "7, 1500", "5, 2100", "1, 2500", "1, 3000", "9, 4500", "8, 10000"})
+  void trustedSourceAndDestinationOfAMoveContinueOneLog(long seed, int startIntervalMillis) {
+    TestCluster context = TestCluster.startWithSpareNode(seed, 1);
+    SimulatedConsensus consensus = context.cluster.getConsensus();
+    context.defineQuote();
+    ChangeMembershipRequest replacement =
+        ChangeMembershipRequest.newBuilder()
+            .setRemove(0)
+            .setAdd(ClusterSettings.createNodeInfo(1))
+            .build();
+    context.transport.retryCall(api -> api.changeMembership(replacement), _ -> {});
+    context.waitUntil(() -> !consensus.getCommittedMembers(SHARD_GROUP).learners().isEmpty());
+    Disk oldDisk = consensus.copyDisk(0);
+    context.network.dropMessages((_, _, channel) -> channel == ROOT_GROUP);
+    context.waitUntil(() -> consensus.getCommittedMembers(SHARD_GROUP).voters().equals(List.of(1)));
+    List.of(0, 1).forEach(context.cluster::crashNode);
+    context.healNetwork();
+    consensus.replaceDisk(0, oldDisk);
+
+    context.cluster.startWithRecoveryFlag(0, Set.of());
+    context.scheduler.schedule(
+        startIntervalMillis * Scheduler.MILLISECOND,
+        () -> context.cluster.startWithRecoveryFlag(1, Set.of()));
+    context.defineFact("late");
+    context.runFor(30_000);
+
+    assertThat(context.lookupFact(1, "late").getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE);
   }
 
   /** It would apply to a later recovery that loses the split of that shard. */
