@@ -11,10 +11,13 @@ import dev.factd.simulation.client.Job;
 import dev.factd.simulation.client.Worker;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A function or a worker that throws, blocks, is slow or crashes costs a bounded share of the
@@ -83,6 +86,29 @@ class FaultyWorkerTest {
       // Its probes alone would give it at most one lease in this time.
       assertThat(context.getStatus(SHARD_LEADER).getShards(0).getLeader().getLeaseCount())
           .isGreaterThan(10);
+    }
+  }
+
+  /** The working worker counts as unhealthy, so each broken one first gets three retries. */
+  @Test
+  @ExpectedToFail(
+      value = "Retries prefer broken workers that have failed fewer than three times",
+      withExceptions = OpenBugException.class)
+  void factWithALongBackoffReachesTheOnlyWorkingWorkerWithin90Seconds() {
+    try (TestCluster context = new TestCluster(1)) {
+      Worker working = context.startWorker();
+      working.setBroken(true);
+      context.defineQuote();
+      context.runFor(60_000);
+
+      IntStream.range(0, 2).forEach(_ -> context.startWorker().setBroken(true));
+      working.setBroken(false);
+      context.runFor(90_000);
+      int noticeCount = context.collectNotices("quote").size();
+
+      context.runFor(180_000);
+      assertThat(context.collectNotices("quote")).hasSize(1);
+      OpenBugException.assertBugIsFixed(() -> assertThat(noticeCount).isEqualTo(1));
     }
   }
 
