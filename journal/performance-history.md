@@ -2,6 +2,52 @@
 
 [Performance](../docs/performance.md) has the current figures, the commands and the terms. [Baseline](baseline.md) covers the first working version.
 
+## Release 0.6.0 against 0.5.0 and the first working version
+
+`b44eba4f`, 0.5.0 (`bcc18811`), the first working version (`60e31e7`) and PostgreSQL ran alternately on one machine with 32 vCPUs, three times each. The release differs from `b44eba4f` only in a fix to `--trust-disk`.
+The new benchmark drove the servers of 0.5.0 through `--server-build`, so both columns have the new SDKs and load generator, and **the difference is that of the servers alone**.
+The new SDK cannot talk to `60e31e7`, which used its own, costlier benchmark. No finished run had a violation. Times are in ms.
+
+| `fulwood-small.json --duration 34` | `60e31e7` | 0.5.0 | 0.6.0 |
+| --- | --- | --- | --- |
+| Host wait, s | 0 / 2 / 15 | 6 / 2 / 6 | 5 / 0 / 1 |
+| Recovery, first storm | 3,355 / 3,324 / 3,356 | 3,444 / 3,450 / 3,450 | **3,480 / 3,421 / 3,475** |
+| Recovery, slower later storm | 3,276 / 3,284 / 3,367 | 3,381 / 3,412 / 3,370 | 3,375 / 3,349 / 3,337 |
+| Lookup p99, first storm | 73 / 124 / 109 | 19 / 23 / 43 | 12 / 11 / 12 |
+| Lookup p99, worse later storm | 49 / 45 / 66 | 6.3 / 6.1 / 7.8 | 6.9 / 5.8 / 7.3 |
+| Stale-hit p99, first storm | 485 / 541 / 442 | 178 / 236 / 256 | 163 / 135 / 129 |
+| Stale-hit p99, worse later storm | 215 / 236 / 309 | 106 / 181 / 130 | 84 / 87 / 80 |
+| A small write's last notice, p50 | | 69 / 68 / 70 | **75 / 74 / 75** |
+| Server CPU time, s | 550 / 549 / 538 | 273 / 266 / 291 | 203 / 185 / 195 |
+| Peak resident memory, GB | 10.4 / 10.2 / 10.4 | 12.9 / 13.0 / 13.0 | 6.6 / 6.5 / 6.6 |
+| Initial load, s | 16.0 / 16.4 / 16.5 | 13.2 / 12.2 / 12.3 | 12.7 / 12.3 / 12.6 |
+
+| `--peak`; host waits of 1 to 2 s | 0.5.0 | 0.6.0 |
+| --- | --- | --- |
+| Commits/s, thousands | 361 / 378 / 373 | 409 / 403 / 383 |
+| Commits per server CPU second, thousands | 20.9 / 21.9 / 21.5 | 29.0 / 27.9 / 27.1 |
+| Allocated for a commit, KB | 10.8 / 10.7 / 10.7 | 5.7 / 5.7 / 5.7 |
+| Lookups/s, millions | 6.6 / 6.3 / 6.5 | 8.9 / 8.7 / 8.4 |
+| Lookups per server CPU second, thousands | 488 / 455 / 469 | 773 / 748 / 710 |
+| Evidence writes/s with repairs, thousands | 63 / 65 / 68 | 69 / 69 / 66 |
+
+`60e31e7` has no peak figures: all three runs were stopped after 150 s, with most facts still stale, and about 500 to 900 commits a second in the two whose last lines show the rate.
+
+| `fulwood-fleet.json` | 0.5.0 | 0.6.0 |
+| --- | --- | --- |
+| Host wait, s | 2 / 3 / 35 | 3 / 15 / 26 |
+| Recovery of the three storms, s | 6.2, 4.9, 4.5 / 5.9, 6.1, 5.5 / 6.3, 5.9, 6.0 | **6.2, 5.7, 5.4 / 7.7, 6.9, 6.2 / 7.3, 6.4, 6.5** |
+| Lookup p50 | 16 / 26 / 34 | 14 / 26 / 24 |
+| Lookup p99 | 334 / 424 / 564 | 173 / 229 / 210 |
+| Stale-hit p99 | 1,218 / 1,335 / 1,705 | 1,487 / 1,211 / 1,145 |
+| A small write's last notice, p50 | 165 / 283 / 330 | **274 / 558 / 504** |
+| Server CPU time, s | 470 / 447 / 437 | 470 / 460 / 456 |
+
+**The fleet's storms are slower than with the old servers** in eight of nine pairs, by 9% at the median, while its lookup p99 has halved. The cause was not isolated. The servers' `client-io` threads take 174 to 188 s of their CPU time,
+`worker-io` 89 to 98 and the shards 76 to 79, so on a saturated machine the lookups probably take CPU time from the repairs. One fleet run of 0.6.0 had two elections during its load.
+
+Peak commits are only 8% above those of 0.5.0. The same benchmark also raised the figure of 0.5.0, from 313,000-348,000 below, so part of the earlier gain was the benchmark's or the SDK's.
+
 ## Builds before release 0.6.0
 
 ### `c1c830da` against 0.5.0
@@ -29,6 +75,7 @@ Each ran once on 32 vCPUs, with no violation and no refused lookup. The first fo
 | `deep`, seed 9101 | 28 | 966 (118); 644 (102); 3,572 and 3,096 (618) | 32 | 2,355 | 231 | |
 | `revalue`, seed 9101 | 85 | 21,255 and 19,757 (10,453); behind them 230, 220 and 247 (3) | 86 | 579 | 189 | |
 | `inventory`, seed 9101 | 37 | 37 (2); 396 (150); 82 (2) | 74 | 280 | 411 | 41,900 writes/s; last notice p50 59, p99 695 |
+| `fulwood-one-machine.json`, on a later build, cut to three storms in 32 s | 197 | 3,692; 3,381; with the leader killed 3,591 (2,860) | 37 | 632 | 190 | Load 265 s; 372 resident bytes a replica; gaps of 78 in lookups, 319 in writes and 487 in commits |
 
 ## Release 0.4.0, and the cost of the fixes in 0.5.0
 
