@@ -1,6 +1,7 @@
 package dev.factd.bench.run;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.factd.bench.agent.ProcessControl;
@@ -39,6 +40,7 @@ public final class Faults {
   private final GrayFaults grayFaults;
   private final Multiset<Integer> nodesExpectedToExit = HashMultiset.create();
   private final Map<Integer, Object> workerPauseLocks = new ConcurrentHashMap<>();
+  private final Multiset<Integer> workerKills = ConcurrentHashMultiset.create();
 
   Faults(Run run) {
     this.run = run;
@@ -92,10 +94,13 @@ public final class Faults {
     // An overlapping pause waits, because its SIGCONT would falsify this window.
     synchronized (workerPauseLocks.computeIfAbsent(index, _ -> new Object())) {
       ProcessControl process = run.getParticipants().getProcess(Role.WORKER, index);
+      int killCount = workerKills.count(index);
+      boolean wasAlive = process.isAlive();
       process.applyAction(ProcessAction.PAUSE);
       long startNanos = System.nanoTime();
       duration.waitUntilEnd();
-      if (process.isAlive()) {
+      // A process that has started during the window was never paused.
+      if (wasAlive && process.isAlive() && workerKills.count(index) == killCount) {
         recordFault(FaultKind.WORKER_PAUSE, index, startNanos);
       }
       process.applyAction(ProcessAction.RESUME);
@@ -251,6 +256,9 @@ public final class Faults {
   private void restartParticipant(Role role, int index, FaultDuration duration)
       throws IOException, InterruptedException {
     run.getParticipants().killProcess(role, index);
+    if (role == Role.WORKER) {
+      workerKills.add(index);
+    }
     duration.waitUntilEnd();
     run.getParticipants().restartProcess(role, index);
   }
