@@ -30,3 +30,62 @@ A model that wrote none of the product code ran this check on real processes. It
 | After `--force-members`, no fact is VALID through a lost write, no version repeats, earlier waits and subscriptions are refused, and a dropped node exits | Operations | `recovery`, and the recoveries of `factd verify`, which also cover `--trust-disk` |
 | Directories and backups of earlier releases open whole | Operations, backup | `upgrade` |
 
+## The final check
+
+The product code is that of `b44eba4f`. `release_check.py --first-seed 6060000` ran on a clone of it, with the black-box histories as extra jobs.
+
+### The failed run
+
+`factd verify --seed 6060011` reported seven commits under expired leases. That was a false alarm of the benchmark. It had paused a worker that was dead,
+and recorded the pause because the worker's successor was alive at its end. The successor was never stopped, and its leases have timestamps from inside the recorded pause.
+The benchmark now records a pause only if one process lived throughout. A workload that pauses a worker between its kill and its restart had 4 such reports before the fix, and none after it.
+
+### Checks by others
+
+These ran on the same product code, and are reported by the models that ran them.
+
+| Check | Result |
+| --- | --- |
+| `upgrade` from 0.3.0, 0.4.0 and 0.5.0, with two seeds each | 6 of 6 passed. |
+| The conformance tests of 0.5.0 with its SDKs, against a secured cluster | Java 23 of 23, Python 23 of 23. Its fault tests were not run. |
+| The tutorial of 0.5.0 with its SDK and programs | All 27 expected lines |
+| The demo in a fresh clone, with a warm Maven cache | Passed |
+| The release archive outside the checkout: the tutorial, the pipeline example and `smoke.json` | Passed, with no violation in 155,599 operations |
+
+## Earlier builds
+
+The new scenarios and faults were tried on the builds that preceded the final one, with most attention on the new loading of snapshots and the new path of puts.
+There were 10 runs of `factd verify`, 9 black-box histories and 21 scenario runs.
+
+Four runs were flagged. None was a wrong answer.
+
+| Run | Report | Cause |
+| --- | --- | --- |
+| Black box 442205 and 442208 | A wait got `FAILED_PRECONDITION`. | Another version had replaced the awaited function version, and the checker predated that documented error. It now accepts the error only if the history has both writes at the named revisions. The recorded histories then passed. |
+| `recovery` 442113 | A new subscription needed a resynchronization. | After `--force-members`, every name must be deleted once. The error said so, but the manual said so only of a restore. |
+| Black box 442211, with 8 nodes on about 2.5 cores | 25 leases arrived from the minority, 0.55 to 0.58 s after the partition began. The checker allows 0.5 s. | The node was seconds behind: it logged a peer timeout of 4 s just before. No lease arrived in the other 3.3 s, and the minority accepted no commit. That fits [a leadership check from before the partition](bugs/paused-leader-grants.md), but a grant has no timestamp, so this is an inference. Alone on 5 cores, the same cluster had 8 partitions without such a lease. The check was not changed. |
+
+To show that the new scenarios can fail, they ran on mutants. `freshness` caught times to live that were 5% short, and stale ages that were 20% low. `recovery` caught reused versions, and facts that stayed VALID.
+
+## Changes of tests
+
+Every change of an existing test, oracle or checker since `c1c830da` was read. None loosened an assertion, a timeout or a bound. These followed a failure:
+
+| Change | Why it was accepted |
+| --- | --- |
+| `RecoveryTest` waits until the layout has recorded the end of an accepted loss (`a0ab9a8e`). | It is a precondition of the next step, whose assertions are unchanged. Until then, `--accept-loss` still applies to the shard, also across a restart. |
+| The oracle ignores notices from before a restore in a later recovery (`845303b7`). | It had demanded withdrawals from before the subscription existed. |
+| The simulated operator admits an empty node beside the only other voter, if that has not joined (`f1b8a556`). | That wait and its remedy are documented. A wait beside a voter that serves is still a stall. |
+| The injector counts a demoted replica's old disk as damaged until it has caught up (`798b9c3a`). | It had damaged two of three disks at once, which P1 excludes. A demoted node with a current disk still does not count. |
+| The new seeds with 7 to 12 nodes have a relay fanout of 2 (`fb86a10e`). | A fanout of 1 gave up to 11 levels of relays; the default is 12. The bound on the latency is unchanged. |
+| The simulated storage reports its real size if a download takes over 1 s (`d2f8694a`). | The production storage always does. |
+| The set-up of `VoterChangeTest` lets one rejection through (`6898ad0e`). | Its assertions are unchanged. |
+
+## Not tested
+
+- Power loss on the final build, skewed wall clocks, and network faults below the transport, such as packet loss.
+- An upgrade to a build that really differs. The second build only has a higher feature level and wire version, on which no message depends.
+- Any bound on time, such as how late a record expires: the machine was saturated.
+- HTTP, limited tokens, define on read, `--accept-loss`, a backup during faults, and the counts of a rollout. Only the tests of `bin/test` cover those.
+- The connectors across a recovery or a restore, and with TLS to PostgreSQL or Kafka.
+- More than 60,000 facts or 400,000 records, or more than 8 nodes, with an exact model.
