@@ -31,7 +31,7 @@ The new SDK cannot talk to `60e31e7`, which used its own, costlier benchmark. No
 | Lookups per server CPU second, thousands | 488 / 455 / 469 | 773 / 748 / 710 |
 | Evidence writes/s with repairs, thousands | 63 / 65 / 68 | 69 / 69 / 66 |
 
-`60e31e7` has no peak figures: all three runs were stopped after 150 s, with most facts still stale, and about 500 to 900 commits a second in the two whose last lines show the rate.
+`60e31e7` has no peak figures: all three runs were stopped after 150 s, with most facts still stale, and about 550 and 1,100 commits a second in the two whose last lines show the rate.
 
 | `fulwood-fleet.json` | 0.5.0 | 0.6.0 |
 | --- | --- | --- |
@@ -46,7 +46,11 @@ The new SDK cannot talk to `60e31e7`, which used its own, costlier benchmark. No
 **The fleet's storms are slower than with the old servers** in eight of nine pairs, by 9% at the median, while its lookup p99 has halved. The cause was not isolated. The servers' `client-io` threads take 174 to 188 s of their CPU time,
 `worker-io` 89 to 98 and the shards 76 to 79, so on a saturated machine the lookups probably take CPU time from the repairs. One fleet run of 0.6.0 had two elections during its load.
 
-Peak commits are only 8% above those of 0.5.0. The same benchmark also raised the figure of 0.5.0, from 313,000-348,000 below, so part of the earlier gain was the benchmark's or the SDK's.
+Peak commits are only 8% above those of 0.5.0. The same benchmark also raised the figure of 0.5.0, from 313,000-348,000 below on another machine, so part of the earlier gain was probably the benchmark's or the SDK's.
+
+The [single runs](../docs/performance.md#single-runs) followed on a second machine, whose host withheld 173 s from `wide-pool`, 756 s from the churn and 511 s from the peak with 15 shards. So they cannot show whether the release is
+better or worse than 0.5.0 there. In the run with churn, the three storms before it took 4,426, 3,523 and 4,362 ms, and the churn's writes had a p99 of 2,376 ms. With 15 shards, the peak phase made only 17,500 evidence writes a second.
+The idle cluster with 1,024 shards counted 252 elections during its load, which was not examined.
 
 ## Builds before release 0.6.0
 
