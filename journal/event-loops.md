@@ -84,6 +84,8 @@ The kill caused gaps of 149 ms for lookups, 764 ms for writes and 802 ms for com
 
 ## The missed targets against their rooflines
 
+[docs/performance.md](../docs/performance.md) has the figures of the release.
+
 | Target | Roofline | Where the rest goes | Designs that were tried |
 | --- | --- | --- | --- |
 | A Raft entry: 550 µs of CPU time, and a commit in 0.6 ms | The three syncs alone take 400 to 440 µs of CPU time, and one takes 0.3 ms. | [Nine wake-ups of the loops](raft-host.md#where-an-entrys-time-goes) | SOFAJRaft; factd's core on the shards' loops; [other methods of writing](raft-entry-cost.md); [one log for the node](raft-log-store.md) |

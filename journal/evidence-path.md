@@ -85,7 +85,8 @@ new values to live or absent records without a deadline, and no other change of 
 | The next 2 million | 240, 215, 201 | **193**, 280, 238 |
 | A follower's root thread for each of the last, µs | 2.8, 3.2, 3.4 | **3.2**, 2.4, 2.9 |
 
-The host delayed the run in bold by 5.6 s of CPU time, and the others by less than 0.3.
+The host delayed the run in bold by 5.6 s of CPU time, and the others by less than 0.3. One run of the released code gave 690,000 records a second over 17 million, and then 204,000 to 215,000 single writes
+a second, or 190,000 to 209,000 with 1,024 shards. **Both targets are missed.**
 
 **The first version would have gained little in a large cluster.** It left every write with a claim or a fence to the general path. The profile of the full-size run showed `fenceAbandonedWrites`: once a client has
 abandoned one write, all its later writes carry a fence. `WriteLoad` never abandoned any. With claims on the new path too, its `fenced` phase takes 6.0, 5.4 and 5.5 µs of the root's thread in place of 6.1, 7.3 and 7.2

@@ -55,7 +55,7 @@ and two storms took 73 and 88 s. The index checks each fact against the evidence
 
 ## Where the time goes now
 
-Data A takes 11 s against the target of 8:
+One of three nodes with 17 million records restarted in 6.9 s on the quiet machine, in one run 15 s after their load. The target is 8 s. Data A, with its longer log and on the busy machine, takes 11 s:
 
 | Part | s | Roofline |
 | --- | --- | --- |
