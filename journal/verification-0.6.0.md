@@ -10,13 +10,13 @@ A model that wrote none of the product code ran this check on real processes. It
 
 | Promise | Source | Check |
 | --- | --- | --- |
-| P1: an acknowledged write, definition or commit survives the loss of a minority | Brief | `P1_DURABILITY`. Black box: each read equals the state at its revision. `records`: each node's copy is exact after restarts and wipes. |
-| P2: no lookup is VALID after an acknowledged change of its closure | Brief | `P2_FRESHNESS`. Black box and `model`: each VALID value equals a recomputation. |
-| P3: no commit with superseded evidence or an expired lease, and one for each version set | Brief | `P3_COMMIT`, with commits that must be rejected. Black box: paused workers, late results, increasing tokens. |
-| P4: each commit has a notice, and a later lookup has that version or a newer one | Brief | `P4_NOTICE`. Black box: shared, relayed, lagging and late subscriptions. `model`: a copy that only follows notices is exact. |
-| P5: the minority refuses writes and leases, and is never wrongly VALID | Brief | `P5_MINORITY`. Black box: no service in any partition, that of a zone included. |
+| P1: an acknowledged write, definition or commit survives the loss of a minority | Requirements | `P1_DURABILITY`. Black box: each read equals the state at its revision. `records`: each node's copy is exact after restarts and wipes. |
+| P2: no lookup is VALID after an acknowledged change of its closure | Requirements | `P2_FRESHNESS`. Black box and `model`: each VALID value equals a recomputation. |
+| P3: no commit with superseded evidence or an expired lease, and one for each version set | Requirements | `P3_COMMIT`, with commits that must be rejected. Black box: paused workers, late results, increasing tokens. |
+| P4: each commit has a notice, and a later lookup has that version or a newer one | Requirements | `P4_NOTICE`. Black box: shared, relayed, lagging and late subscriptions. `model`: a copy that only follows notices is exact. |
+| P5: the minority refuses writes and leases, and is never wrongly VALID | Requirements | `P5_MINORITY`. Black box: no service in any partition, that of a zone included. |
 | P6: a node with an old or empty disk catches up first | Guarantees | `P6_REJOIN`. Black box: such a node beside lagging and paused voters. |
-| Storms, zombie writers and churn end with every fact VALID | Brief | The convergence and the lasting faults of `factd verify`. Black box: two keys at 50 writes a second, and workers that are paused past their leases. |
+| Storms, zombie writers and churn end with every fact VALID | Requirements | The convergence and the lasting faults of `factd verify`. Black box: two keys at 50 writes a second, and workers that are paused past their leases. |
 | A write is atomic, conditional on request, and applied once | Java SDK | `writes`: old retries, and writes of up to 40,000 keys. Black box: compare-and-set, overlapping writes. |
 | A consistent lookup holds at one revision | Guarantees | `P2_FRESHNESS`, black box, `writes` |
 | A failed repair is withdrawn, with a notice | Guarantees | `P4_NOTICE`, black box, `model` |
