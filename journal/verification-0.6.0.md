@@ -32,13 +32,42 @@ A model that wrote none of the product code ran this check on real processes. It
 
 ## The final check
 
-The product code is that of `b44eba4f`. `release_check.py --first-seed 6060000` ran on a clone of it, with the black-box histories as extra jobs.
+`release_check.py --first-seed 6060000` ran on a clone of `b44eba4f`, with the black-box histories and `upgrade` as extra jobs. Each run had a new seed and 80 s of faults.
+No run found a wrong answer or lost data. Two of the 63 failed, as described below.
 
-### The failed run
+| Checker | Runs | Passed | Coverage |
+| --- | --- | --- | --- |
+| `factd verify`, seeds 6060000 to 6060029 | 30 | 28 | 14,148,819 operations, 558 faults of all 33 types and of workers and subscribers, 76 lasting faults, 30 recoveries |
+| Black box, seeds 6060200 to 6060213, on 3 to 8 nodes | 14 | 14 | 38,950 writes, 675,604 lookups, 89,303 commits, 221,285 notices, 3,968 waits. The 72 faults include 8 zone outages, 2 rolling restarts and a rolling upgrade. Two runs had TLS. |
+| Exact models, seeds 6060100 to 6060117, and `upgrade` from 0.5.0 | 19 | 19 | 56 node faults, among them 5 zone outages, 3 rolling restarts and 2 rolling upgrades. 13 rollout steps, 172 expiries, 692 stale ages, and two runs of each connector. Five runs had TLS. |
+
+**The machine was overloaded.** The check had 11 of 32 cores, but the simulation's seeds, CI and the reproductions ran on them too, and once left it only 5.4. The highest load average of a run was 122 to 214, and
+the check took 62 minutes. So each run had few faults, some scenarios only one, and both runs of `recovery` happened to lose no write. Most nodes ran with `-XX:TieredStopAtLevel=1`; every fifth run of `factd verify` had the default compilers.
+
+### The failed runs
 
 `factd verify --seed 6060011` reported seven commits under expired leases. That was a false alarm of the benchmark. It had paused a worker that was dead,
 and recorded the pause because the worker's successor was alive at its end. The successor was never stopped, and its leases have timestamps from inside the recorded pause.
 The benchmark now records a pause only if one process lived throughout. A workload that pauses a worker between its kill and its restart had 4 such reports before the fix, and none after it.
+
+`factd verify --seed 6060022`, with five nodes and the default compilers, timed out before its first node fault, and so checked no history. A subscription got `no reachable leader` for 20 s.
+Its cores had no idle time, the nodes had been launched only after 43 s, a write took 2 to 3 s, and one shard had reached term 10. That points to elections under CPU starvation, but it was not traced.
+
+One diagnostic run of that seed on free cores loaded in 9 s instead of 53, had no timeout, and converged. It is not counted above. It reported 13 commits under expired leases, and the ten that it printed were of one paused worker.
+The four that were read have lease timestamps from inside the pause, so the worker was running, and were accepted within 0.5 s of them. The shell that had started the run in the background exited in the last second of that pause.
+Linux sends SIGCONT to a process group that is orphaned while a member is stopped, which a separate test confirmed. So keep the parent of a fault test alive; `release_check.py` does.
+
+### After the last fixes
+
+Two fixes followed `b44eba4f`: that of the benchmark above, and [one of `Rejoin`](bugs/trusted-move-has-two-only-voters.md), which applies only to a group's single voter with `--trust-disk`. These runs had both:
+
+| Run | Result |
+| --- | --- |
+| `factd verify`, seeds 6061003 and 6061007, with both recoveries | Passed: 694,114 operations and 42 faults |
+| `recovery`, seed 6061001, with one survivor | Passed, and lost two writes as intended |
+| `--trust-disk` with one replica, before and after a shard's move to a second node | Passed. Two earlier attempts failed through errors of the script: it compared the versions of different shards, and repeated the flag without deleting `recovery-flag`. |
+
+Only the simulation reproduces the bug itself, which needs a disk from during the move.
 
 ### Checks by others
 
@@ -49,8 +78,11 @@ These ran on the same product code, and are reported by the models that ran them
 | `upgrade` from 0.3.0, 0.4.0 and 0.5.0, with two seeds each | 6 of 6 passed. |
 | The conformance tests of 0.5.0 with its SDKs, against a secured cluster | Java 23 of 23, Python 23 of 23. Its fault tests were not run. |
 | The tutorial of 0.5.0 with its SDK and programs | All 27 expected lines |
+| 102 million facts on 6 separate machines, with the restart of a node and of a zone | No violation in 466,920,674 operations |
 | The demo in a fresh clone, with a warm Maven cache | Passed |
 | The release archive outside the checkout: the tutorial, the pipeline example and `smoke.json` | Passed, with no violation in 155,599 operations |
+
+[The simulation's seeds](raft-gate.md) and [the reproductions](overlapping-failures.md) have their own entries.
 
 ## Earlier builds
 
