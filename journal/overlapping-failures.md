@@ -3,7 +3,22 @@
 ## Recorded runs
 
 `experiments/overlapping-failures/check_failures.py` runs the benchmark with a storm every 15 s and 200 writes a second, and checks every operation against P1 to P6.
-All processes shared 5 cores of an overloaded machine, which they saturated. **That is a tenth of the peak traffic**, so the gaps say little about a real cluster. Each row is one run.
+
+### At peak traffic
+
+Each row is one run of 0.6.0 on a quiet machine of 32 cores, with 60,000 lookups a second. Neither had a violation, a refused lookup or a refused write.
+
+| Scenario | Nodes | Operations | Lookup p99; maximum, ms | Longest gap in lookups; writes; commits, ms |
+| --- | --- | --- | --- | --- |
+| An upgrade, its rollback, and a second upgrade that is finalized | 3 | 24,872,598 | 37; 299 | 59; 85; 497 |
+| A zone is down for 45 s, and a node restarts after 15 s. The root leader restarts after the zone's return. | 6 | 21,924,452 | 45; 6,443 | 200; 212; 6,740 |
+
+All nine restarts of the upgrade ended during the traffic. The commit gap of 6.7 s fits the shards that had one replica left until the restarted node was back.
+On an overloaded machine, an earlier build's run of the zone loss refused 0.06% of the lookups, with no violation.
+
+### At a tenth of the peak
+
+In these earlier runs, all processes shared 5 cores of an overloaded machine, so the gaps say little about a real cluster. Each row is one run.
 
 | Scenario | Nodes | Lookups/s | Operations | Violations | Refused lookups |
 | --- | --- | --- | --- | --- | --- |
