@@ -2,7 +2,7 @@
 
 ## Recorded runs
 
-`experiments/overlapping-failures/check_failures.py` runs the benchmark with a storm every 15 s and 200 writes a second, and checks every operation against P1 to P6.
+`experiments/verification/check_failures.py` runs the benchmark with a storm every 15 s and 200 writes a second, and checks every operation against P1 to P6.
 
 ### At peak traffic
 

@@ -8,28 +8,15 @@ uses a copy of this checkout whose feature level and newest wire version are hig
 import argparse
 import json
 import re
-import shutil
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 from typing import Any
 
+from next_release import build_next_release
+
 Event = dict[str, Any]
-
-
-def build_next_release(directory: Path) -> None:
-    shutil.copytree(".", directory, symlinks=True, ignore=shutil.ignore_patterns(".git", "target"))
-    for name, pattern in (
-        ("FeatureLevel", r"(MAX_SUPPORTED = )(\d+)"),
-        ("WireVersions", r"(new WireVersions\(\d+, )(\d+)"),
-    ):
-        source_file = next(directory.glob(f"*/src/main/**/{name}.java"))
-        text, match_count = re.subn(pattern, lambda match: f"{match[1]}{int(match[2]) + 1}", source_file.read_text())
-        if match_count != 1:
-            sys.exit(f"{source_file} has {match_count} matches of {pattern}, expected 1")
-        source_file.write_text(text)
-    subprocess.run([directory / "bin/factd", "--version"], check=True)
 
 
 def create_fault(at_s: float, fault_type: str, target: int | str, duration_s: float) -> Event:
