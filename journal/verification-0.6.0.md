@@ -56,6 +56,7 @@ Its cores had no idle time, the nodes had been launched only after 43 s, a write
 One diagnostic run of that seed on free cores loaded in 9 s instead of 53, had no timeout, and converged. It is not counted above. It reported 13 commits under expired leases, and the ten that it printed were of one paused worker.
 The four that were read have lease timestamps from inside the pause, so the worker was running, and were accepted within 0.5 s of them. The shell that had started the run in the background exited in the last second of that pause.
 Linux sends SIGCONT to a process group that is orphaned while a member is stopped, which a separate test confirmed. So keep the parent of a fault test alive; `release_check.py` does.
+A second diagnostic run of that seed, whose parent stayed alive, had no timeout and no violation in 2,893,688 operations. It ran after the last fixes, and is not counted either.
 
 ### After the last fixes
 
@@ -82,7 +83,11 @@ These ran on the same product code, and are reported by the models that ran them
 | The demo in a fresh clone, with a warm Maven cache | Passed |
 | The release archive outside the checkout: the tutorial, the pipeline example and `smoke.json` | Passed, with no violation in 155,599 operations |
 
-[The simulation's seeds](raft-gate.md) and [the reproductions](overlapping-failures.md) have their own entries.
+The reproductions of known bugs passed 29 of 30. The other is the power cycle with a missing node, which needs `factd node trust-disks`, and had recovered 7 s after it.
+The regression scripts passed 96 of 98. The other two fail in their set-up, and [pass once that is adjusted](overlapping-failures.md#regression-scripts-whose-set-up-no-longer-works).
+The seven scripts that use `--trust-disk` passed again after the fix of `Rejoin`.
+
+[The simulation's seeds](raft-gate.md) and [the runs at peak traffic](overlapping-failures.md#at-peak-traffic) have their own entries.
 
 ## Earlier builds
 
