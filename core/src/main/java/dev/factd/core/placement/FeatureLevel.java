@@ -12,7 +12,7 @@ import java.util.function.IntUnaryOperator;
  * run beside it.
  */
 public final class FeatureLevel {
-  public static final int MAX_SUPPORTED = 0;
+  public static final int MAX_SUPPORTED = 1;
 
   /** Stops a node that would have to skip messages or entries of its cluster. */
   public static final class OutdatedBuildException extends IllegalStateException {
