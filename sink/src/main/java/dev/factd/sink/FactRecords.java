@@ -40,6 +40,11 @@ final class FactRecords {
     }
   }
 
+  /** For a notice whose previous version the topic may lack. */
+  static Notice markChanged(Notice notice) {
+    return notice.getIsUnchanged() ? notice.toBuilder().clearIsUnchanged().build() : notice;
+  }
+
   /** {@code key} is the notice's key in UTF-8. */
   ProducerRecord<byte[], byte[]> createRecord(byte[] key, Notice notice) {
     boolean isTombstone = notice.getIsDeleted() || notice.getIsWithdrawn();

@@ -1,9 +1,11 @@
 package dev.factd.sink;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static org.apache.kafka.clients.CommonClientConfigs.BOOTSTRAP_RESOLVE_TIMEOUT_MS_CONFIG;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.AUTO_OFFSET_RESET_CONFIG;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG;
+import static org.apache.kafka.clients.consumer.ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.GROUP_ID_CONFIG;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.GROUP_PROTOCOL_CONFIG;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG;
@@ -18,37 +20,21 @@ import static org.apache.kafka.clients.producer.ProducerConfig.MAX_REQUEST_SIZE_
 import static org.apache.kafka.clients.producer.ProducerConfig.RETRY_BACKOFF_MS_CONFIG;
 import static org.apache.kafka.clients.producer.ProducerConfig.TRANSACTIONAL_ID_CONFIG;
 
-import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** Creates the Kafka clients and topics of a sink. Thread-safe. */
+/** Creates the Kafka clients of a sink. Thread-safe. */
 final class KafkaClients {
   /** Fits a value of 1 MiB with 16,384 input keys of 1 KiB. */
-  private static final String MAX_RECORD_BYTES = Integer.toString(20 << 20);
-
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
-  private static final Duration CREATION_DELAY = Duration.ofMillis(100);
+  static final String MAX_RECORD_BYTES = Integer.toString(20 << 20);
 
   /** The order of the records depends on these. */
   private static final Set<String> RESERVED_PROPERTIES =
@@ -95,6 +81,7 @@ final class KafkaClients {
   /** The sticky assignor leaves the leader its partition when a standby joins. */
   KafkaConsumer<byte[], byte[]> createGroupMember() {
     return createConsumer(
+        IsolationLevel.READ_COMMITTED,
         Map.of(
             GROUP_ID_CONFIG,
             options.getSinkId(),
@@ -108,81 +95,19 @@ final class KafkaClients {
             500));
   }
 
-  /** Passes the committed records of the first partitions of a topic to {@code visitor}. */
-  void readTopic(
-      String topic, int partitionCount, Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
-    List<TopicPartition> partitions =
-        IntStream.range(0, partitionCount)
-            .mapToObj(index -> new TopicPartition(topic, index))
-            .toList();
-    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer(Map.of())) {
-      consumer.assign(partitions);
-      Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
-      while (endOffsets.entrySet().stream()
-          .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
-        consumer.poll(POLL_TIMEOUT).forEach(visitor);
-      }
-    }
+  KafkaConsumer<byte[], byte[]> createReader(IsolationLevel level) {
+    // The consumer waits for its last fetch when it closes.
+    return createConsumer(level, Map.of(FETCH_MAX_WAIT_MS_CONFIG, 50));
   }
 
-  /** Creates the two topics unless they exist, and describes the one with the facts. */
-  TopicDescription ensureTopics() throws InterruptedException {
-    Admin admin = Admin.create(addDefaults(Map.of()));
-    try {
-      // Small segments let compaction keep the state short, and with it a failover.
-      ensureTopic(admin, options.getStateTopic(), 1, TopicConfig.SEGMENT_BYTES_CONFIG, "8388608");
-      return ensureTopic(
-          admin,
-          options.topic(),
-          options.partitionCount(),
-          TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
-          MAX_RECORD_BYTES);
-    } finally {
-      admin.close(Duration.ZERO);
-    }
+  Admin createAdmin() {
+    return Admin.create(addDefaults(Map.of()));
   }
 
-  /** It describes the topic first, so that only a missing topic needs the right to create it. */
-  private static TopicDescription ensureTopic(
-      Admin admin, String name, int partitionCount, String setting, String settingValue)
-      throws InterruptedException {
-    boolean isCreated = false;
-    while (true) {
-      try {
-        return getResult(admin.describeTopics(List.of(name)).allTopicNames())
-            .values()
-            .iterator()
-            .next();
-      } catch (UnknownTopicOrPartitionException _) {
-        if (isCreated) {
-          Thread.sleep(CREATION_DELAY); // The broker has not heard of the topic yet.
-          continue;
-        }
-      }
-      NewTopic topic =
-          new NewTopic(name, Optional.of(partitionCount), Optional.empty())
-              .configs(
-                  Map.of(
-                      TopicConfig.CLEANUP_POLICY_CONFIG,
-                      TopicConfig.CLEANUP_POLICY_COMPACT,
-                      setting,
-                      settingValue));
-      getResult(admin.createTopics(List.of(topic)).all());
-      isCreated = true;
-    }
-  }
-
-  private static <T> T getResult(KafkaFuture<T> future) throws InterruptedException {
-    try {
-      return future.get();
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e.getCause());
-    }
-  }
-
-  private KafkaConsumer<byte[], byte[]> createConsumer(Map<String, Object> defaults) {
+  private KafkaConsumer<byte[], byte[]> createConsumer(
+      IsolationLevel level, Map<String, Object> defaults) {
     Map<String, Object> properties = addDefaults(defaults);
-    properties.put(ISOLATION_LEVEL_CONFIG, "read_committed");
+    properties.put(ISOLATION_LEVEL_CONFIG, level.toString());
     properties.put(ENABLE_AUTO_COMMIT_CONFIG, false);
     properties.put(AUTO_OFFSET_RESET_CONFIG, "earliest");
     properties.put(ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
@@ -192,6 +117,8 @@ final class KafkaClients {
 
   private Map<String, Object> addDefaults(Map<String, Object> defaults) {
     Map<String, Object> properties = new HashMap<>(defaults);
+    // By default, a broker's name that does not resolve is reported as an invalid setting.
+    properties.put(BOOTSTRAP_RESOLVE_TIMEOUT_MS_CONFIG, 10_000);
     properties.putAll(options.kafkaProperties());
     return properties;
   }

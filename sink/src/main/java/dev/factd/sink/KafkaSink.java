@@ -13,10 +13,12 @@ import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,7 @@ public final class KafkaSink {
           AuthenticationException.class,
           AuthorizationException.class,
           ConfigException.class,
+          InvalidTimestampException.class,
           InvalidTopicException.class,
           PolicyViolationException.class,
           RecordTooLargeException.class,
@@ -61,9 +64,9 @@ public final class KafkaSink {
    */
   public void run() throws IOException, InterruptedException {
     while (true) {
-      try {
-        joinElection();
-      } catch (KafkaException | FactdException e) {
+      try (SinkTopics topics = new SinkTopics(clients, options)) {
+        joinElection(topics);
+      } catch (KafkaException | FactdException | RestartException e) {
         checkIsTransient(e);
         LOGGER.warn("The sink starts again: {}", Throwables.getRootCause(e).toString());
         Thread.sleep(RETRY_DELAY);
@@ -71,19 +74,26 @@ public final class KafkaSink {
     }
   }
 
-  private void joinElection() throws InterruptedException {
-    clients.ensureTopics();
+  private void joinElection(SinkTopics topics) throws InterruptedException {
+    topics.ensureTopics();
     try (LeaderElection election = new LeaderElection(clients, options.getStateTopic())) {
       while (true) {
         LOGGER.info("Waiting to become the leader of {}", options.getSinkId());
         while (!election.isLeader()) {
           Thread.sleep(ELECTION_POLL_INTERVAL);
         }
-        try (SinkTerm term = new SinkTerm(client, options, clients)) {
+        try (SinkTerm term = new SinkTerm(client, options, clients, topics)) {
           term.publishNotices(election);
         }
       }
     }
+  }
+
+  private static boolean isRefusal(Throwable error) {
+    // The producer reports a refused transaction.timeout.ms with no type of its own.
+    return PERMANENT_KAFKA_ERRORS.stream().anyMatch(type -> type.isInstance(error))
+        || String.valueOf(error.getMessage())
+            .contains(Errors.INVALID_TRANSACTION_TIMEOUT.message());
   }
 
   private static void checkIsTransient(RuntimeException error)
@@ -97,7 +107,7 @@ public final class KafkaSink {
         Thread.interrupted(); // Kafka's exception sets the flag.
         throw new InterruptedException();
       }
-      if (PERMANENT_KAFKA_ERRORS.stream().anyMatch(type -> type.isInstance(cause))) {
+      if (isRefusal(cause)) {
         throw new IOException("Kafka refuses the sink: " + cause.getMessage(), error);
       }
     }

@@ -8,9 +8,12 @@ import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.ShardMap;
 import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.Topology;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,8 @@ final class NoticeFeed implements AutoCloseable {
   private final NoticeConsumer consumer;
   private final CompletableFuture<Void> termination;
   private final int foundingShardCount;
+  private final FactdClient client;
+  private CompletableFuture<Topology> topologyCall;
 
   /** Creates the subscription if it is missing, or if a recovery has interrupted it. */
   NoticeFeed(FactdClient client, SinkOptions options) {
@@ -41,7 +46,10 @@ final class NoticeFeed implements AutoCloseable {
       client.unsubscribe(options.subscription());
       client.subscribe(request);
     }
-    foundingShardCount = ShardMap.of(client.getTopology()).foundingCount();
+    this.client = client;
+    Topology topology = client.getTopology();
+    topologyCall = CompletableFuture.completedFuture(topology);
+    foundingShardCount = ShardMap.of(topology).foundingCount();
     consumer = client.consumeExclusively(options.subscription(), batches::addBatch);
     termination = consumer.getTermination();
   }
@@ -61,6 +69,22 @@ final class NoticeFeed implements AutoCloseable {
   /** Includes the id of each shard of which {@link #pollBatch} has returned a batch. */
   Collection<Long> getSubscriptionIds() {
     return consumer.getSubscriptionIds().values();
+  }
+
+  /**
+   * Whether the topology request of an earlier call has an answer, and the consumer has a stream to
+   * each shard leader in it. It does not block.
+   */
+  boolean pollIsConnected() {
+    CompletableFuture<Topology> call = topologyCall;
+    if (!call.isDone()) {
+      return false;
+    }
+    topologyCall = client.async().getTopology();
+    Set<Integer> connectedIds = consumer.getConnectedNodeIds();
+    return call.state() == Future.State.SUCCESS
+        && call.resultNow().getShardsList().stream()
+            .allMatch(shard -> !shard.hasLeader() || connectedIds.contains(shard.getLeader()));
   }
 
   @Nullable NoticeBatch pollBatch(Duration timeout) throws InterruptedException {

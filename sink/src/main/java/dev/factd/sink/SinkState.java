@@ -1,5 +1,6 @@
 package dev.factd.sink;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.factd.protocol.Slots;
@@ -12,6 +13,9 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,30 +25,64 @@ import org.jspecify.annotations.Nullable;
  * <p>It has the last published version of each slot. The versions of a slot increase through
  * splits, whereas a parent shard and its child reuse each other's. A checkpoint has all slots, and
  * the records after it only those that changed. Their keys repeat, so compaction bounds the topic.
+ * The cluster's uid and the baseline are headers of a checkpoint, which release 0.6.0 ignores.
  */
 final class SinkState {
   private static final int FORMAT_VERSION = 1;
   private static final int CHECKPOINT_INTERVAL = 256;
+  private static final String CLUSTER_UID_HEADER = "cluster-uid";
+  private static final String BASELINE_REVISION_HEADER = "baseline-revision";
 
   /**
    * The topic and the subscription that the state belongs to.
    *
    * @param partitionCount stays as it was at the first start, so that no key changes its partition
+   * @param clusterUid 0 in a checkpoint of release 0.6.0. Subscription ids and versions recur in
+   *     another cluster.
    */
-  record Identity(String topicId, int partitionCount, String subscription, String prefix) {}
+  record Identity(
+      String topicId, int partitionCount, String subscription, String prefix, long clusterUid) {
+    Identity withClusterUid(long uid) {
+      return new Identity(topicId, partitionCount, subscription, prefix, uid);
+    }
+  }
 
   /** A record of the state topic. */
   @SuppressWarnings("ArrayRecordComponent") // The arrays go to the producer, and are not compared.
-  record Encoded(byte[] key, byte[] value) {}
+  record Encoded(byte[] key, byte[] value, Headers headers) {}
 
   private final long[] slotVersions = new long[Slots.SLOT_COUNT];
   private final BitSet changedSlots = new BitSet();
   private final Set<Long> subscriptionIds = new HashSet<>();
   private @Nullable Identity identity;
+  private long baselineRevision;
+  private boolean hasRecords;
   // The number of records since the last checkpoint of this instance. At 0 the next is one.
   private int recordIndex;
 
-  /** Returns null if no sink has used the state topic. */
+  /** Whether a sink has used the state topic. */
+  boolean hasRecords() {
+    return hasRecords;
+  }
+
+  /** Assigns the state to the cluster with {@code uid}, unless it names one. */
+  boolean adoptClusterUid(long uid) {
+    if (identity == null || identity.clusterUid() != 0) {
+      return false;
+    }
+    identity = identity.withClusterUid(uid);
+    return true;
+  }
+
+  /**
+   * Returns the revision at the end of the last synchronization's scan. The topic may lack the
+   * version before a notice with that revision or a lower one.
+   */
+  long getBaselineRevision() {
+    return baselineRevision;
+  }
+
+  /** Returns null if the state topic has no checkpoint. */
   @Nullable Identity getIdentity() {
     return identity;
   }
@@ -61,7 +99,8 @@ final class SinkState {
     recordIndex = 0;
   }
 
-  void finishSynchronization(Collection<Long> ids) {
+  void finishSynchronization(Collection<Long> ids, long revision) {
+    baselineRevision = revision;
     subscriptionIds.addAll(ids);
     recordIndex = 0;
   }
@@ -81,11 +120,12 @@ final class SinkState {
   Encoded takeRecord() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    Headers headers = new RecordHeaders();
     try {
       output.writeUInt32NoTag(FORMAT_VERSION);
       output.writeBoolNoTag(recordIndex == 0);
       if (recordIndex == 0) {
-        writeIdentity(output);
+        writeIdentity(output, headers);
         changedSlots.set(0, Slots.SLOT_COUNT);
       }
       for (int slot = changedSlots.nextSetBit(0);
@@ -103,11 +143,12 @@ final class SinkState {
     changedSlots.clear();
     byte[] key = {(byte) recordIndex};
     recordIndex = (recordIndex + 1) % CHECKPOINT_INTERVAL;
-    return new Encoded(key, bytes.toByteArray());
+    return new Encoded(key, bytes.toByteArray(), headers);
   }
 
-  /** Applies the value of the next record of the state topic. */
-  void applyRecord(byte[] value) throws IOException {
+  /** Applies the next record of the state topic. */
+  void applyRecord(byte[] value, Headers headers) throws IOException {
+    hasRecords = true;
     CodedInputStream input = CodedInputStream.newInstance(value);
     int formatVersion = input.readUInt32();
     if (formatVersion != FORMAT_VERSION) {
@@ -116,7 +157,12 @@ final class SinkState {
     if (input.readBool()) {
       startSynchronization(
           new Identity(
-              input.readString(), input.readUInt32(), input.readString(), input.readString()));
+              input.readString(),
+              input.readUInt32(),
+              input.readString(),
+              input.readString(),
+              readHeader(headers, CLUSTER_UID_HEADER)));
+      baselineRevision = readHeader(headers, BASELINE_REVISION_HEADER);
       for (int count = input.readUInt32(); count > 0; count--) {
         subscriptionIds.add(input.readUInt64());
       }
@@ -130,8 +176,15 @@ final class SinkState {
     }
   }
 
-  private void writeIdentity(CodedOutputStream output) throws IOException {
+  private static long readHeader(Headers headers, String name) {
+    Header header = headers.lastHeader(name);
+    return header == null ? 0 : Longs.fromByteArray(header.value());
+  }
+
+  private void writeIdentity(CodedOutputStream output, Headers headers) throws IOException {
     Identity current = Objects.requireNonNull(identity);
+    headers.add(CLUSTER_UID_HEADER, Longs.toByteArray(current.clusterUid()));
+    headers.add(BASELINE_REVISION_HEADER, Longs.toByteArray(baselineRevision));
     output.writeStringNoTag(current.topicId());
     output.writeUInt32NoTag(current.partitionCount());
     output.writeStringNoTag(current.subscription());

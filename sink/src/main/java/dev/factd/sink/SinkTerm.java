@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -23,10 +24,12 @@ final class SinkTerm implements AutoCloseable {
   private final FactdClient client;
   private final SinkOptions options;
   private final KafkaClients clients;
+  private final SinkTopics topics;
   private final SinkState state = new SinkState();
   private final TopicWriter writer;
 
-  SinkTerm(FactdClient client, SinkOptions options, KafkaClients clients) {
+  SinkTerm(FactdClient client, SinkOptions options, KafkaClients clients, SinkTopics topics) {
+    this.topics = topics;
     this.client = client;
     this.options = options;
     this.clients = clients;
@@ -36,51 +39,71 @@ final class SinkTerm implements AutoCloseable {
   void publishNotices(LeaderElection election) throws InterruptedException {
     // The state and the cursor are read after the fence, so no other instance publishes past them.
     writer.fenceEarlierInstances();
-    TopicDescription topic = clients.ensureTopics();
-    readState();
-    SinkState.Identity identity = selectIdentity(topic);
+    SinkTopics.Descriptions descriptions = topics.ensureTopics();
+    HealthCheck health = new HealthCheck(topics, descriptions);
+    readState(health);
+    long clusterUid = client.getTopology().getClusterUid();
+    if (clusterUid == 0) {
+      throw new RestartException("factd does not know its cluster's uid yet");
+    }
+    if (state.adoptClusterUid(clusterUid)) {
+      writer.commitTransaction();
+    }
+    SinkState.Identity identity = selectIdentity(descriptions.factTopic(), clusterUid);
+    TopicScanner scanner =
+        new TopicScanner(clients, options.topic(), identity.partitionCount(), health);
+    if (!identity.equals(state.getIdentity())) {
+      prepareNewIdentity(identity, scanner);
+    }
     FactRecords records = new FactRecords(options.topic(), identity.partitionCount());
     try (NoticeFeed feed = new NoticeFeed(client, options)) {
+      health.setFeed(feed);
       while (!feed.hasAllSubscriptionIds()) {
         if (!election.isLeader()) {
           return;
         }
+        health.checkIfDue();
         Thread.sleep(POLL_TIMEOUT);
       }
       Collection<Long> subscriptionIds = feed.getSubscriptionIds();
       if (!identity.equals(state.getIdentity()) || !state.isSynchronizedWith(subscriptionIds)) {
-        synchronizeTopic(identity, subscriptionIds, records);
+        synchronizeTopic(
+            identity, subscriptionIds, new Synchronizer(options, writer, records, health), scanner);
+        // If the subscription was deleted during the scan, the feed's notices are older than the
+        // scanned commits. The next term's feed then has other ids.
+        return;
       }
       LOGGER.info(
           "Publishing subscription {} to topic {}", options.subscription(), options.topic());
       while (election.isLeader() && state.isSynchronizedWith(feed.getSubscriptionIds())) {
+        health.checkIfDue();
         publishTransaction(feed, records);
       }
     }
   }
 
-  private void readState() {
-    clients.readTopic(
-        options.getStateTopic(),
-        1,
-        record -> {
-          try {
-            state.applyRecord(Objects.requireNonNullElse(record.value(), new byte[0]));
-          } catch (IOException e) {
-            throw new IllegalArgumentException(
-                "record %s of topic %s is not the state of this sink: %s"
-                    .formatted(record.offset(), record.topic(), e.getMessage()),
-                e);
-          }
-        });
+  private void readState(HealthCheck health) throws InterruptedException {
+    new TopicScanner(clients, options.getStateTopic(), 1, health)
+        .visitStableRecords(
+            record -> {
+              try {
+                state.applyRecord(
+                    Objects.requireNonNullElse(record.value(), new byte[0]), record.headers());
+              } catch (IOException e) {
+                throw new IllegalArgumentException(
+                    "record %s of topic %s is not the state of this sink: %s"
+                        .formatted(record.offset(), record.topic(), e.getMessage()),
+                    e);
+              }
+            });
   }
 
-  private SinkState.Identity selectIdentity(TopicDescription topic) {
+  private SinkState.Identity selectIdentity(TopicDescription topic, long clusterUid) {
     String topicId = topic.topicId().toString();
     SinkState.Identity stored = state.getIdentity();
     if (stored == null || !stored.topicId().equals(topicId)) {
       return new SinkState.Identity(
-          topicId, topic.partitions().size(), options.subscription(), options.prefix());
+          topicId, topic.partitions().size(), options.subscription(), options.prefix(), clusterUid);
     }
     checkArgument(
         stored.subscription().equals(options.subscription())
@@ -98,22 +121,42 @@ final class SinkTerm implements AutoCloseable {
           topic.partitions().size(),
           stored.partitionCount());
     }
-    return stored;
+    return stored.withClusterUid(clusterUid);
   }
 
-  /** The feed fails if the subscription is replaced meanwhile, and the next term has other ids. */
-  private void synchronizeTopic(
-      SinkState.Identity identity, Collection<Long> subscriptionIds, FactRecords records)
+  /** Runs before the first record with {@code identity}, so that a crash repeats it. */
+  private void prepareNewIdentity(SinkState.Identity identity, TopicScanner scanner)
       throws InterruptedException {
-    boolean needsCurrentState = options.isFromCurrentState() || state.getIdentity() != null;
+    SinkState.Identity stored = state.getIdentity();
+    topics.configureStateTopic();
+    // A topic that had records before the first start has other users, and keeps its settings.
+    if ((stored == null || !stored.topicId().equals(identity.topicId()))
+        && (state.hasRecords() || scanner.isTopicEmpty())) {
+      topics.configureFactTopic();
+    }
+    if (state.hasRecords()) {
+      // The durable cursor may be behind what was published or acknowledged. The topic would then
+      // get older versions again, or lack the facts that the scan leaves to their notices.
+      client.unsubscribe(options.subscription());
+    }
+  }
+
+  private void synchronizeTopic(
+      SinkState.Identity identity,
+      Collection<Long> subscriptionIds,
+      Synchronizer synchronizer,
+      TopicScanner scanner)
+      throws InterruptedException {
+    boolean needsCurrentState = options.isFromCurrentState() || state.hasRecords();
+    long baselineRevision = 0;
     state.startSynchronization(identity);
     if (needsCurrentState) {
       LOGGER.info("Copying the current state to topic {}", options.topic());
-      Synchronizer synchronizer = new Synchronizer(options, writer, records);
       synchronizer.publishFacts(client);
-      synchronizer.deleteOtherKeys(clients, identity.partitionCount());
+      baselineRevision = client.getAll(List.of()).getRevision();
+      synchronizer.deleteOtherKeys(scanner);
     }
-    state.finishSynchronization(subscriptionIds);
+    state.finishSynchronization(subscriptionIds, baselineRevision);
     writer.commitTransaction();
   }
 
@@ -127,7 +170,9 @@ final class SinkTerm implements AutoCloseable {
       for (Notice notice : batch.getNoticesList()) {
         byte[] key = notice.getKeyBytes().toByteArray();
         if (state.advanceVersion(key, notice.getVersion())) {
-          writer.addNotice(records, key, notice);
+          boolean isAfterBaseline = notice.getRevision() > state.getBaselineRevision();
+          writer.addNotice(
+              records, key, isAfterBaseline ? notice : FactRecords.markChanged(notice));
         }
       }
       lastBatchesByShard.put(batch.getShard(), batch);

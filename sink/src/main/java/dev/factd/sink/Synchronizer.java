@@ -17,6 +17,10 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class Synchronizer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Synchronizer.class);
   private static final int MAX_PAGE_CALL_COUNT = 8;
+  private static final long PAGE_POLL_MILLIS = 100;
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private record PageCall(
@@ -33,10 +38,12 @@ final class Synchronizer {
   private final SinkOptions options;
   private final TopicWriter writer;
   private final FactRecords records;
+  private final HealthCheck health;
   // The keys that have a value or will get a notice.
   private final LongOpenHashSet liveKeyHashes = new LongOpenHashSet();
 
-  Synchronizer(SinkOptions options, TopicWriter writer, FactRecords records) {
+  Synchronizer(SinkOptions options, TopicWriter writer, FactRecords records, HealthCheck health) {
+    this.health = health;
     this.options = options;
     this.writer = writer;
     this.records = records;
@@ -60,6 +67,7 @@ final class Synchronizer {
         ScanFactsRequest request = waitingRequests.remove();
         calls.add(new PageCall(request, client.async().scanFacts(request)));
       }
+      health.checkIfDue();
       PageCall call = calls.remove();
       ScanFactsResponse page = awaitPage(call);
       if (page == null) {
@@ -74,12 +82,10 @@ final class Synchronizer {
     writer.commitTransaction();
   }
 
-  /** Sends a tombstone for each other key with the prefix whose last record has a value. */
-  void deleteOtherKeys(KafkaClients clients, int partitionCount) {
+  /** Sends a tombstone for each other key with the prefix whose last record may have a value. */
+  void deleteOtherKeys(TopicScanner scanner) throws InterruptedException {
     Set<String> otherKeys = new HashSet<>();
-    clients.readTopic(
-        options.topic(),
-        partitionCount,
+    Consumer<ConsumerRecord<byte[], byte[]>> visitor =
         record -> {
           if (record.key() == null || liveKeyHashes.contains(hashKey(record.key()))) {
             return;
@@ -89,6 +95,15 @@ final class Synchronizer {
             otherKeys.remove(key);
           } else if (key.startsWith(options.prefix())) {
             otherKeys.add(key);
+          }
+        };
+    // Another producer's open transaction hides the committed records after it. There, a tombstone
+    // may have been aborted, whereas an aborted value only causes a needless tombstone.
+    scanner.visitUnstableRecords(
+        scanner.visitStableRecords(visitor),
+        record -> {
+          if (record.value() != null) {
+            visitor.accept(record);
           }
         });
     for (String key : otherKeys) {
@@ -102,10 +117,16 @@ final class Synchronizer {
         otherKeys.size());
   }
 
-  /** Returns null during an outage, so that a long scan repeats only a page. */
-  private static @Nullable ScanFactsResponse awaitPage(PageCall call) throws InterruptedException {
+  /** Returns null during an outage, so that after a short one a long scan repeats only a page. */
+  private @Nullable ScanFactsResponse awaitPage(PageCall call) throws InterruptedException {
     try {
-      return call.response().get();
+      while (true) {
+        try {
+          return call.response().get(PAGE_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException _) {
+          health.checkIfDue();
+        }
+      }
     } catch (ExecutionException e) {
       if (e.getCause() instanceof RetryableException cause) {
         LOGGER.warn("The scan waits for factd: {}", cause.getMessage());
@@ -122,7 +143,7 @@ final class Synchronizer {
       liveKeyHashes.add(hashKey(key));
     }
     if (fact.hasCommit()) {
-      writer.addNotice(records, key, FactRecords.parseCommit(fact));
+      writer.addNotice(records, key, FactRecords.markChanged(FactRecords.parseCommit(fact)));
       commitIfFull();
     }
   }

@@ -67,7 +67,8 @@ final class TopicWriter implements AutoCloseable {
   void commitTransaction() {
     producer.beginTransaction();
     SinkState.Encoded encoded = state.takeRecord();
-    sendRecord(new ProducerRecord<>(stateTopic, 0, encoded.key(), encoded.value()));
+    sendRecord(
+        new ProducerRecord<>(stateTopic, 0, encoded.key(), encoded.value(), encoded.headers()));
     StreamSupport.stream(
             List.copyOf(recordsByPartition.values()).spliterator(),
             transactionBytes >= MIN_PARALLEL_BYTES)

@@ -5,22 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.junit.jupiter.api.Test;
 
 class SinkStateTest {
-  private static final SinkState.Identity IDENTITY = new SinkState.Identity("id", 3, "name", "a/");
+  private static final SinkState.Identity IDENTITY =
+      new SinkState.Identity("id", 3, "name", "a/", 9);
 
   private final SinkState state = new SinkState();
   // The state topic after a compaction: the last record of each key, in offset order.
-  private final Map<Byte, byte[]> compactedTopic = new LinkedHashMap<>();
+  private final Map<Byte, SinkState.Encoded> compactedTopic = new LinkedHashMap<>();
 
   @Test
   void compactedRecordsRestoreEveryVersion() throws IOException {
     state.startSynchronization(IDENTITY);
-    state.finishSynchronization(List.of(7L));
+    state.finishSynchronization(List.of(7L), 40);
     for (int version = 1; version <= 700; version++) {
       assertThat(state.advanceVersion(encodeKey(version), version)).isTrue();
       logRecord();
@@ -29,6 +32,8 @@ class SinkStateTest {
     SinkState restored = restoreState();
 
     assertThat(restored.getIdentity()).isEqualTo(IDENTITY);
+    assertThat(restored.getBaselineRevision()).isEqualTo(40);
+    assertThat(restored.adoptClusterUid(10)).isFalse();
     assertThat(restored.isSynchronizedWith(List.of(7L))).isTrue();
     assertThat(restored.isSynchronizedWith(List.of(7L, 8L))).isFalse();
     for (int version = 1; version <= 700; version++) {
@@ -49,7 +54,7 @@ class SinkStateTest {
   @Test
   void unfinishedSynchronizationVoidsEarlierRecords() throws IOException {
     state.startSynchronization(IDENTITY);
-    state.finishSynchronization(List.of(7L));
+    state.finishSynchronization(List.of(7L), 40);
     logRecord();
     state.advanceVersion(encodeKey(1), 1000);
     logRecord();
@@ -63,21 +68,32 @@ class SinkStateTest {
   }
 
   @Test
+  void checkpointWithoutHeadersContinuesInTheCurrentCluster() throws IOException {
+    // IDENTITY and subscription id 7, in the format of release 0.6.0.
+    state.applyRecord(
+        HexFormat.of().parseHex("010102696403046e616d6502612f0107"), new RecordHeaders());
+
+    assertThat(state.adoptClusterUid(9)).isTrue();
+    assertThat(state.getIdentity()).isEqualTo(IDENTITY);
+    assertThat(state.isSynchronizedWith(List.of(7L))).isTrue();
+  }
+
+  @Test
   void foreignRecordIsRefused() {
-    assertThatThrownBy(() -> state.applyRecord("{}".getBytes(UTF_8)))
+    assertThatThrownBy(() -> state.applyRecord("{}".getBytes(UTF_8), new RecordHeaders()))
         .hasMessage("format version 123 is not 1");
   }
 
   private void logRecord() {
     SinkState.Encoded record = state.takeRecord();
     compactedTopic.remove(record.key()[0]);
-    compactedTopic.put(record.key()[0], record.value());
+    compactedTopic.put(record.key()[0], record);
   }
 
   private SinkState restoreState() throws IOException {
     SinkState restored = new SinkState();
-    for (byte[] value : compactedTopic.values()) {
-      restored.applyRecord(value);
+    for (SinkState.Encoded record : compactedTopic.values()) {
+      restored.applyRecord(record.value(), record.headers());
     }
     return restored;
   }
