@@ -84,7 +84,9 @@ final class BatchWriter {
     List<Change> changes = new ArrayList<>();
     for (int i = 0; i < rows.size(); i++) {
       EvidenceRecord record = stored.get(i);
-      if (record.getVersion() == 0 || !record.getValue().equals(rows.get(i).put().getValue())) {
+      if (record.getVersion() == 0
+          || record.hasTtlRemainingMs()
+          || !record.getValue().equals(rows.get(i).put().getValue())) {
         changes.add(Change.newBuilder().setPut(rows.get(i).put()).build());
       }
     }

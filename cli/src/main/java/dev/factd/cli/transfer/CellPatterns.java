@@ -38,6 +38,10 @@ final class CellPatterns {
               // Err:502
               "\\p{Lu}\\p{Ll}+ ?:5[0-4]\\d"));
 
+  /** Matches 4.00638E+12, 4,00638E+012 and 1e+05, also between the separators of a key. */
+  private static final Pattern SCIENTIFIC_NUMBER =
+      Pattern.compile("(?<![\\p{Alnum}.])[1-9]([.,]\\d++)?[Ee]\\+\\d{2,3}(?!\\p{Alnum})");
+
   // Spaces, controls, format characters, and the letters and symbols that have no glyph.
   private static final String INVISIBLE =
       "[\\p{Z}\\p{Cc}\\p{Cf}\\u034f\\u115f\\u1160\\u2800\\u3164\\uffa0]";
@@ -63,6 +67,15 @@ final class CellPatterns {
 
   static boolean isFormulaError(String text) {
     return FORMULA_ERROR.matcher(PADDING.trimFrom(text)).matches();
+  }
+
+  static boolean hasScientificNumber(String text) {
+    return SCIENTIFIC_NUMBER.matcher(text).find();
+  }
+
+  /** Whether {@code text} is such a number, and nothing else. */
+  static boolean isScientificNumber(String text) {
+    return SCIENTIFIC_NUMBER.matcher(PADDING.trimFrom(text)).matches();
   }
 
   /** Returns why a key or function name differs from the same name as typed, or null. */

@@ -74,7 +74,7 @@ final class InputOptions {
       names = "--unusual-keys",
       paramLabel = "refuse|skip|store",
       description =
-          "What to do with a key that has an invisible character, or is not in Unicode form NFC. Default: refuse.")
+          "What to do with a key that has an invisible character, is not in Unicode form NFC, or is a rounded number such as 4.00638E+12. Default: refuse.")
   SpreadsheetRowFilter.Action unusualKeys = SpreadsheetRowFilter.Action.REFUSE;
 
   @Option(

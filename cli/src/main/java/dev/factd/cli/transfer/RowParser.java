@@ -179,7 +179,7 @@ final class RowParser {
 
   private static String checkName(String column, String name) throws InvalidCellException {
     if (name.isEmpty()) {
-      throw new InvalidCellException(column + " is empty");
+      throw new InvalidCellException(column + " is empty. Fill it in, or delete the row.");
     }
     checkLength(column, measureText(column, name), Limits.MAX_KEY_BYTES);
     return name;

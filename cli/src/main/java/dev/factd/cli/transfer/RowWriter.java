@@ -96,7 +96,10 @@ final class RowWriter {
             || CellPatterns.isFormulaError(text)
             || BLANK_OR_SEVERAL_ROWS.matcher(text).matches()
             || (column.equals(Columns.KEY)
-                && (CellPatterns.isTotalLabel(text) || CellPatterns.isRuler(text)))
+                && (CellPatterns.isTotalLabel(text)
+                    || CellPatterns.isRuler(text)
+                    || CellPatterns.hasScientificNumber(text)))
+            || (column.equals(Columns.PARAMETERS) && CellPatterns.isScientificNumber(text))
             || columns.contains(CsvRowReader.normalizeCell(text)));
   }
 

@@ -1,8 +1,10 @@
 package dev.factd.cli.transfer;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Finds the rows that have the form of a record, but probably are none. */
 final class SpreadsheetRowFilter {
@@ -40,6 +42,7 @@ final class SpreadsheetRowFilter {
                 && checkErrors(row)
                 && checkBlank(row)
                 && checkHeading(row)
+                && checkRounding(row)
                 && checkRuler(row, isMarkdownRuler)))
         && checkName(row, keyColumn)
         && (row.cells().containsKey(valueColumn) || checkName(row, Columns.FUNCTION));
@@ -55,6 +58,26 @@ final class SpreadsheetRowFilter {
             "--unusual-keys",
             "the %s '%s' %s, so it differs from the same text as typed"
                 .formatted(column, name, defect));
+  }
+
+  /** A spreadsheet saves a long article number as it shows it, with most digits lost. */
+  private boolean checkRounding(Row row) throws BadRowException {
+    if (CellPatterns.hasScientificNumber(row.getCell(keyColumn))) {
+      return applyRoundingAction(row, keyColumn);
+    }
+    return row.cells().containsKey(valueColumn)
+        || !CellPatterns.isScientificNumber(row.getCell(Columns.PARAMETERS))
+        || applyRoundingAction(row, Columns.PARAMETERS);
+  }
+
+  private boolean applyRoundingAction(Row row, String column) throws BadRowException {
+    return applyAction(
+        row,
+        options.unusualKeys,
+        "--unusual-keys",
+        ("'%s' in the column %s looks like a number that a spreadsheet has rounded; format that"
+                + " column as text to keep all digits")
+            .formatted(row.getCell(column), column));
   }
 
   private boolean checkTotal(Row row) throws BadRowException {
@@ -111,19 +134,20 @@ final class SpreadsheetRowFilter {
 
   /** Covers the headings that are no key with a blank value. Such a row cannot be stored. */
   private boolean checkHeading(Row row) throws BadRowException {
-    String heading = "";
-    for (String cell : row.cells().values()) {
-      if (!cell.isEmpty() && !heading.isEmpty()) {
-        return true;
-      }
-      heading = cell.isEmpty() ? heading : cell;
+    List<String> texts = row.cells().values().stream().filter(cell -> !cell.isEmpty()).toList();
+    boolean hasRecordCell =
+        Stream.of(keyColumn, valueColumn, Columns.FUNCTION)
+            .anyMatch(column -> hasCell(row, column));
+    if (texts.size() > 1 && hasRecordCell) {
+      return true;
     }
+    String heading = texts.stream().max(Comparator.comparingInt(String::length)).orElse("");
     if (hasKey(row)
         && (row.cells().containsKey(valueColumn)
             || row.cells().containsKey(valueColumn + Columns.BASE64_SUFFIX))) {
       return true;
     }
-    if (heading.codePoints().noneMatch(Character::isLetter)) {
+    if (String.join("", texts).codePoints().noneMatch(Character::isLetter)) {
       return true; // It is a record that lacks a cell, which the parser refuses.
     }
     String cause =
@@ -137,8 +161,11 @@ final class SpreadsheetRowFilter {
   }
 
   private boolean hasKey(Row row) {
-    return !row.getCell(keyColumn).isEmpty()
-        || !row.getCell(keyColumn + Columns.BASE64_SUFFIX).isEmpty();
+    return hasCell(row, keyColumn);
+  }
+
+  private static boolean hasCell(Row row, String column) {
+    return !row.getCell(column).isEmpty() || !row.getCell(column + Columns.BASE64_SUFFIX).isEmpty();
   }
 
   private boolean applyMissingValueAction(Row row, String column, String description)

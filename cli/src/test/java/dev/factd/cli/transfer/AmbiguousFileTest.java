@@ -367,6 +367,36 @@ class AmbiguousFileTest {
   }
 
   @Test
+  void sectionHeadingOfSeveralCellsIsSkippedWithAnOption() throws IOException {
+    selectCatalogueColumns();
+    String text = "SKU,Level,Name,Price\n,1,Furniture:,\n101,2,Chair,80\n";
+    assertRefused(text, "line 2", "'Furniture:'", "--missing-values skip");
+    options.missingValues = Action.SKIP;
+    assertThat(readEvidence(text)).containsExactly("101=80");
+    assertRefused(text + ",2,Table,240\n", "line 4", "is empty. Fill it in");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"4.00638E+12", "4,00638E+012", "1e+05", "cost/5.9E+12/net"})
+  void roundedKeyIsRefused(String key) throws IOException {
+    String text = "key\tvalue\n" + key + "\t1.5E+12\n";
+    assertRefused(text, "line 2", key, "rounded", "--unusual-keys store");
+    options.unusualKeys = Action.STORE;
+    assertThat(readEvidence(text)).containsExactly(key + "=1.5E+12");
+  }
+
+  @Test
+  void roundedParametersAreRefused() throws IOException {
+    assertRefused("key,function,parameters\na,quote,4.00638E+12\n", "parameters", "rounded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"4006381333931", "4E12", "AB4E+12", "4E+12V", "12E+34"})
+  void articleCodeIsNotTakenForARoundedNumber(String key) throws IOException {
+    assertThat(readEvidence("key,value\n" + key + ",1\n")).containsExactly(key + "=1");
+  }
+
+  @Test
   void sectionHeadingAmongDefinitionsIsSkippedWithAnOption() throws IOException {
     String text = "key,function\nQuotes\na,quote\n";
     assertRefused(text, "line 2", "section heading", "--missing-values skip");

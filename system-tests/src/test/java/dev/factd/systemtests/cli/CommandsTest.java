@@ -276,6 +276,18 @@ class CommandsTest {
   }
 
   @Test
+  void importMakesAnExpiringRecordWithTheSameValuePermanent() throws IOException {
+    runOk("put pegged/rate 7.8 --ttl 10m");
+    Path file = Files.writeString(directory.resolve("pegged.csv"), "key,value\npegged/rate,7.8\n");
+
+    assertThat(runOk("import " + file).output()).contains("1 written");
+
+    // An export omits the records that expire.
+    runOk("export evidence --prefix pegged/ --output " + file);
+    assertThat(file).content().contains("pegged/rate");
+  }
+
+  @Test
   void importReplacesStoredValuesThatExceedOneResponse() throws IOException {
     Path value = Files.write(directory.resolve("large"), new byte[1 << 20]);
     StringBuilder text = new StringBuilder("key,value\n");
