@@ -13,6 +13,9 @@ import java.util.Arrays;
  * the segment ids, then the versions.
  */
 public final class Closure implements ClosureView {
+  /** No key ever has a later version, so an entry with this one stays current. */
+  public static final long MAX_VERSION = 1L << 61;
+
   public static final Closure EMPTY = new Closure(new byte[] {0, 0}, 0);
 
   private byte[] bytes;

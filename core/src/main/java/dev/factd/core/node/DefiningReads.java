@@ -74,7 +74,8 @@ final class DefiningReads {
                           } else {
                             leader
                                 .getRepairs()
-                                .refuseDefinitions(worker, read, findFailure(missing));
+                                .refuseDefinitions(
+                                    worker, read, baseRevision, findFailure(missing));
                           }
                         },
                         onRefusal));

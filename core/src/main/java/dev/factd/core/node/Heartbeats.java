@@ -57,7 +57,7 @@ final class Heartbeats {
     member.layoutExchange.fillHeartbeat(heartbeat, member.getLayout());
     addLeadership(heartbeat, member.root.getLeadership(), false);
     boolean isBacklogFull =
-        member.shards.getReplicas().stream().mapToLong(ShardReplica::getStaleCount).sum()
+        member.shards.getReplicas().stream().mapToLong(ShardReplica::getBacklogCount).sum()
             >= member
                 .memory
                 .admission

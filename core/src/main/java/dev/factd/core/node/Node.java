@@ -66,6 +66,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** One factd node: validates and admits client requests, and hands them to its replicas. */
@@ -105,7 +106,17 @@ public final class Node implements NodeApi {
         new DefiningReads(
             member,
             (request, baseRevision, sink) ->
-                lookUpAndDefine(request, baseRevision, member.loop, Cancellation.NONE, sink));
+                lookUpAndDefine(
+                    request,
+                    // Only these definitions let the leased fact leave a full backlog.
+                    definitions ->
+                        defineFacts(
+                            definitions.setBaseRevision(baseRevision).build(),
+                            false,
+                            Cancellation.NONE),
+                    member.loop,
+                    Cancellation.NONE,
+                    sink));
     this.statusReader = new StatusReader(member);
     this.defineQueue = new RequestQueue("defines", DEFINITION_WINDOW_COUNT, member.loop, null);
   }
@@ -212,12 +223,19 @@ public final class Node implements NodeApi {
   @Override
   public CompletableFuture<DefineResponse> define(
       DefineRequest request, Cancellation cancellation) {
+    return defineFacts(request, true, cancellation);
+  }
+
+  private CompletableFuture<DefineResponse> defineFacts(
+      DefineRequest request, boolean checksBacklog, Cancellation cancellation) {
     return admit(
         request,
         () -> {
           Requests.checkBatch("definitions", request.getDefinitionsCount(), request);
           request.getDefinitionsList().forEach(Requests::checkDefinition);
-          definitionLimits.checkBacklog(request.getDefinitionsList());
+          if (checksBacklog) {
+            definitionLimits.checkBacklog(request.getDefinitionsList());
+          }
           return memoryLimits.admitDefine(
               request,
               () ->
@@ -254,24 +272,23 @@ public final class Node implements NodeApi {
     if (request.getDefinitionsCount() == 0) {
       member.lookups.lookup(request, loop, cancellation, sink);
     } else {
-      var _ = lookUpAndDefine(request, 0, loop, cancellation, sink);
+      var _ =
+          lookUpAndDefine(
+              request,
+              definitions -> define(definitions.build(), cancellation),
+              loop,
+              cancellation,
+              sink);
     }
   }
 
   private CompletableFuture<?> lookUpAndDefine(
       LookupRequest request,
-      long baseRevision,
+      Function<DefineRequest.Builder, CompletableFuture<?>> definer,
       EventLoop loop,
       Cancellation cancellation,
       Consumer<LookupResponse> sink) {
-    DefiningLookup lookup =
-        new DefiningLookup(
-            member,
-            definitions -> define(definitions.setBaseRevision(baseRevision).build(), cancellation),
-            request,
-            loop,
-            cancellation,
-            sink);
+    DefiningLookup lookup = new DefiningLookup(member, definer, request, loop, cancellation, sink);
     return admit(request, lookup::start)
         .exceptionally(
             error -> {

@@ -20,9 +20,6 @@ import java.util.function.LongConsumer;
 final class InputDescriber implements InputPublisher.Repairs {
   private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** No key ever has a later version, so an entry with this one stays current. */
-  private static final long MAX_VERSION = 1L << 61;
-
   private final LeaderTerm term;
   private final StaleFacts staleFacts;
   private final TaskTable tasks;
@@ -130,6 +127,7 @@ final class InputDescriber implements InputPublisher.Repairs {
           .setStatus(InputStatus.INPUT_STATUS_BLOCKED)
           .setUndefinedFactHash(outcome.getUndefinedFactHash());
     } else if (key.state() == RowList.State.NO_WORKER
+        || key.state() == RowList.State.GUARDED
         || key.state() == RowList.State.BACKOFF
         || tasks.isStalled(key.function())) {
       update.setStatus(InputStatus.INPUT_STATUS_BLOCKED);
@@ -173,7 +171,7 @@ final class InputDescriber implements InputPublisher.Repairs {
       // repeated.
       Closure committed = builder.expandClosure(record);
       for (int index = 0; index < committed.getEntryCount(); index++) {
-        builder.addEntry(committed.getHash(index), MAX_VERSION);
+        builder.addEntry(committed.getHash(index), Closure.MAX_VERSION);
       }
       for (int index = 0; index < committed.getSegmentCount(); index++) {
         builder.addSegment(committed.getSegmentId(index));

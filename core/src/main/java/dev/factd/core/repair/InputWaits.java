@@ -129,6 +129,9 @@ final class InputWaits {
 
   /** A key of the task's closure has changed, so it may no longer read the input that it awaits. */
   void recordChange(Task task) {
+    if (task.state == Task.State.GUARDED) {
+      tasks.enqueue(task, false);
+    }
     if (task.inputWait != null && task.inputWait.hasBatchListener()) {
       recordBatchChange(task);
     }
@@ -211,7 +214,7 @@ final class InputWaits {
           blocker != null && blocker.getStatus() == InputStatus.INPUT_STATUS_UNKNOWN;
     }
     if (blocker != null && mayRunDefine(task, blocker)) {
-      task.getOrCreateHistory().undefinedInputHash = blocker.getRef().getHash();
+      task.getOrCreateHistory().retriedInputHash = blocker.getRef().getHash();
       skipMissingInputs(task);
       return;
     }
@@ -252,6 +255,15 @@ final class InputWaits {
       tasks.defer(task, BLOCKED_RECHECK_NANOS);
     } else {
       skipMissingInputs(task);
+    }
+  }
+
+  /** Call when define on read has a new prefix. */
+  void recheckUndefinedInputs() {
+    for (Task task : List.copyOf(tasks.getIdleTasks())) {
+      if (task.hasUndefinedInput()) {
+        advanceWait(task);
+      }
     }
   }
 

@@ -53,7 +53,10 @@ final class LeaseHistory {
    */
   boolean hasFewerMissingInputs;
 
-  /** The undefined input for which the task has run again, and which that run has not defined. */
+  /** The undefined input for which the task was last queued, since a run may define it. */
+  long retriedInputHash;
+
+  /** That input, once a run has ended with a read that did not define it. */
   long undefinedInputHash;
 
   /** Reads that were parked because no input arrived. */

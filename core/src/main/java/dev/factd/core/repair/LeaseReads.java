@@ -1,6 +1,8 @@
 package dev.factd.core.repair;
 
 import dev.factd.core.api.RequestException;
+import dev.factd.core.fact.Closure;
+import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.InputRef;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.memory.MemoryAdmission;
@@ -16,6 +18,7 @@ import dev.factd.core.repair.input.ResolvedInput;
 import dev.factd.core.repair.worker.WorkerLink;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.wire.InputStatus;
+import dev.factd.protocol.InputKey;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.ReadRequest;
@@ -25,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +60,7 @@ final class LeaseReads {
   private final InputResolver resolver;
   private final InputSubscriber subscriber;
   private final RunAdmission runAdmission;
+  private final ClosureBuilder closureBuilder = new ClosureBuilder();
   // The leases whose reads wait for capacity on their streams, or for an import. May hold leases
   // that
   // have ended.
@@ -89,21 +94,49 @@ final class LeaseReads {
     return null;
   }
 
-  void refuseDefinitions(WorkerSession session, ReadRequest request, @Nullable String failure) {
+  /** A failure ends when a requested key changes after {@code baseRevision}. */
+  void refuseDefinitions(
+      WorkerSession session, ReadRequest request, long baseRevision, @Nullable String failure) {
     ActiveLease lease = findLeaseOrAnswer(session, request);
     if (lease == null) {
       return;
     }
     lease.takePendingRead();
     if (failure == null) {
-      // The lease must not keep its slot: only repairs free capacity in a full backlog.
+      // The lease must not keep its slot: the shortage may last.
+      Computation read = describeRefusedRun(lease, request);
+      if (runAdmission.admitRun(lease.task, read, 0) == null) {
+        tasks.recordAbortedRun(lease.task, read);
+      } else {
+        lease.task.areReadsIncomplete = true;
+      }
       session.answerRead(request, Outcome.OUTCOME_PARKED);
       leases.deferForMemory(lease, Outcome.OUTCOME_PARKED);
     } else {
       session.answerRead(request, Outcome.OUTCOME_DEFINITION_REFUSED);
-      Computation read = lease.computation.withoutInputs(request.getUnreadIndexesList());
+      Computation read =
+          describeRefusedRun(
+              lease, request, hash -> Math.min(baseRevision, term.evidence().getVersion(hash)));
       leases.failLease(lease, read, failure, Outcome.OUTCOME_DEFINITION_REFUSED);
     }
+  }
+
+  /** No change of a requested key supersedes the result, since the run has not seen its value. */
+  private Computation describeRefusedRun(ActiveLease lease, ReadRequest request) {
+    return describeRefusedRun(lease, request, _ -> Closure.MAX_VERSION);
+  }
+
+  /** For waits, listings and rollouts, the run depends on the keys of {@code request} too. */
+  private Computation describeRefusedRun(
+      ActiveLease lease, ReadRequest request, LongUnaryOperator versionFunction) {
+    for (InputKey key : request.getKeysList()) {
+      long hash = InputRef.of(key).getHash();
+      closureBuilder.addEntry(hash, versionFunction.applyAsLong(hash));
+    }
+    return lease
+        .computation
+        .withoutInputs(request.getUnreadIndexesList())
+        .withRequestedKeys(closureBuilder.takeClosure());
   }
 
   void receiveRead(WorkerSession session, ReadRequest request) {
@@ -123,7 +156,8 @@ final class LeaseReads {
         || lease.computation.inputs().getCount() > 2 * Limits.MAX_DIRECT_INPUT_COUNT) {
       String message = "the function read more than " + Limits.MAX_DIRECT_INPUT_COUNT + " inputs";
       session.answerRead(request, Outcome.OUTCOME_LIMIT_EXCEEDED);
-      leases.failLease(lease, read, message, Outcome.OUTCOME_LIMIT_EXCEEDED);
+      leases.failLease(
+          lease, describeRefusedRun(lease, request), message, Outcome.OUTCOME_LIMIT_EXCEEDED);
     } else {
       lease.pendingRead = new PendingRead(request, now);
       advanceRead(lease);
@@ -146,8 +180,11 @@ final class LeaseReads {
       ResolvedInput input;
       try {
         input = resolver.resolveInput(next);
-      } catch (RequestException | GuardedInputException _) {
+      } catch (RequestException _) {
         parkTask(lease, read.request, List.of());
+        return;
+      } catch (GuardedInputException _) {
+        parkTask(lease, read.request, List.of(next));
         return;
       } catch (ImportRefusedException e) {
         if (e.isTemporary()) {
@@ -156,7 +193,10 @@ final class LeaseReads {
           lease.takePendingRead();
           lease.offer.getSession().answerRead(read.request, Outcome.OUTCOME_LIMIT_EXCEEDED);
           leases.failForMemory(
-              lease, lease.computation, "the closures of the inputs", e.getReason());
+              lease,
+              describeRefusedRun(lease, read.request),
+              "the closures of the inputs",
+              e.getReason());
         }
         return;
       }
@@ -249,10 +289,15 @@ final class LeaseReads {
         .answerRead(read.request, Outcome.OUTCOME_ACCEPTED, read.inputs.getMessage());
   }
 
+  /** {@code missing} has the requested facts that this node lacks, or one guarded record. */
   private void parkTask(ActiveLease lease, ReadRequest request, List<InputRef> missing) {
     lease.takePendingRead();
     Task task = lease.task;
-    Computation read = lease.computation.withoutInputs(request.getUnreadIndexesList());
+    Computation read = describeRefusedRun(lease, request);
+    boolean isGuarded = !missing.isEmpty() && !missing.getFirst().isFact();
+    if (task.history != null) {
+      task.history.undefinedInputHash = task.history.retriedInputHash;
+    }
     LongSet seen = new LongOpenHashSet();
     List<InputRef> hints = new ArrayList<>();
     addHints(read.getInputRefs(), seen, hints);
@@ -264,14 +309,14 @@ final class LeaseReads {
     MemoryAdmission.Refusal refusal =
         lease.isSuperseded ? null : runAdmission.admitRun(task, read, missing.size());
     if (!lease.isSuperseded && refusal == null) {
-      tasks.recordAttempt(task, read, missing.isEmpty() ? List.of() : requested);
+      tasks.recordAttempt(task, read, missing.isEmpty() || isGuarded ? missing : requested);
       // A change that was processed during the run causes no further check.
       tasks.dropStaleAttempt(task);
     }
     lease.offer.getSession().answerRead(request, Outcome.OUTCOME_PARKED);
     if (refusal == null || countUnadmittedRuns(task, missing) < MAX_UNADMITTED_RUN_COUNT) {
       leases.releaseLease(lease, Outcome.OUTCOME_PARKED);
-    } else if (refusal.isTemporary()) {
+    } else if (refusal.isTemporary() || isGuarded) {
       leases.deferForMemory(lease, Outcome.OUTCOME_PARKED);
     } else {
       leases.failForMemory(

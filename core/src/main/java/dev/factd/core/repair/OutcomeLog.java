@@ -112,7 +112,7 @@ final class OutcomeLog {
   static Attempt decodeAttempt(RunOutcome outcome, boolean isFailed) {
     Attempt attempt = new Attempt(RunOutcomes.getRunClosure(outcome));
     attempt.setRequestedInputs(RunOutcomes.decodeInputs(outcome.getRequestedInputsList()));
-    attempt.isRestored = !attempt.requestedInputs.isEmpty();
+    attempt.isRestored = !attempt.requiredInputs.isEmpty();
     attempt.firstRevision = outcome.getFirstRevision();
     attempt.undefinedFactHash = outcome.getUndefinedFactHash();
     attempt.withholdsInheritedReads = outcome.getWithholdsInheritedReads();

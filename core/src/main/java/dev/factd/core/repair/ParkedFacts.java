@@ -21,6 +21,7 @@ import java.util.function.LongConsumer;
 final class ParkedFacts {
   private static final int STEP_SIZE = 1024;
   private static final int PAGE_SIZE = 256;
+  private static final long NO_CURSOR = -1;
   private static final long PASS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LeaderTerm term;
@@ -33,6 +34,9 @@ final class ParkedFacts {
   private final CoalescedTask step;
   private long cursor;
   private long passNanos;
+  private long seenDefinableRevision;
+  // The next page of the rows that may wait for an input with a newly enabled prefix.
+  private long definableCursor = NO_CURSOR;
 
   ParkedFacts(
       LeaderTerm term, Backlog backlog, TaskLoader loader, TaskTable tasks, InputWaits waits) {
@@ -57,12 +61,38 @@ final class ParkedFacts {
       if (!watches.isInputFailed(rows.getFirstEdge(row))) {
         backlog.setFlags(row, rows.getFlags(row) & ~StatusRows.FAILED);
       }
-      recordUnblocking(row);
-      backlog.queueRow(
-          row, RowList.Rank.createCoarse(backlog.getKey(row).rank().cause(), true, false));
-      tasks.publishStatus(rows.getHash(row));
+      queueParkedRow(row);
     }
     step.queueRun();
+  }
+
+  private void queueParkedRow(int row) {
+    recordUnblocking(row);
+    backlog.queueRow(
+        row, RowList.Rank.createCoarse(backlog.getKey(row).rank().cause(), true, false));
+    tasks.publishStatus(rows.getHash(row));
+  }
+
+  /** Once define on read has a new prefix, a run may define the input that its fact waits for. */
+  void queueReadersOfDefinableInputs() {
+    long revision = term.evidence().getSystemRecords().getDefinableRevision();
+    if (revision != seenDefinableRevision) {
+      seenDefinableRevision = revision;
+      definableCursor = rows.countRowsWithFlag(StatusRows.INPUT_UNDEFINED) > 0 ? 0 : NO_CURSOR;
+      waits.recheckUndefinedInputs();
+    }
+    if (definableCursor == NO_CURSOR) {
+      return;
+    }
+    LongArrayList hashes = new LongArrayList();
+    long nextCursor = backlog.collectPage(definableCursor, STEP_SIZE, hashes);
+    definableCursor = nextCursor == 0 ? NO_CURSOR : nextCursor;
+    for (long hash : hashes) {
+      int row = findParkedRow(hash);
+      if (row != NO_ROW && rows.hasFlag(row, StatusRows.INPUT_UNDEFINED)) {
+        queueParkedRow(row);
+      }
+    }
   }
 
   /** Call before a PARKED row is queued. See {@link TaskTable#recordUnblocking}. */

@@ -85,6 +85,7 @@ public final class ShardRepairs {
   private boolean wasOutboxFull;
   private long stalledWorkerCount;
   private volatile int staleCount;
+  private volatile int backlogCount;
   private volatile int functionCount;
   private volatile long memoryBytes;
 
@@ -221,6 +222,7 @@ public final class ShardRepairs {
     reads.resumePausedReads();
     subscriber.tick(now);
     parkedFacts.queueReadersOfChangedInputs();
+    parkedFacts.queueReadersOfDefinableInputs();
     waits.tick(now);
     cycles.tick(now);
     window.releaseTasks(now);
@@ -241,6 +243,7 @@ public final class ShardRepairs {
       host.sendRepairReport(report.build());
     }
     staleCount = staleFacts.getCount();
+    backlogCount = staleCount - backlog.getRows().countRowsWithFlag(StatusRows.NEEDS_DEFINITION);
     functionCount = workers.getFunctions().getAll().size();
     memoryBytes = backlog.getMemoryBytes() + index.getMemoryBytes();
   }
@@ -366,7 +369,9 @@ public final class ShardRepairs {
     if (lease == null) {
       return false;
     }
-    lease.task.getOrCreateHistory().undefinedInputHash = 0;
+    LeaseHistory history = lease.task.getOrCreateHistory();
+    history.retriedInputHash = 0;
+    history.undefinedInputHash = 0;
     // A delete of the fact ends its lease.
     definitions.applyStatusChange(lease.task.hash);
     return reads.findLeaseOrAnswer(session, request) != null;
@@ -374,8 +379,8 @@ public final class ShardRepairs {
 
   /** Ends the read's lease. The fact is FAILED, or without {@code failure} runs again later. */
   public void refuseDefinitions(
-      WorkerSession session, ReadRequest request, @Nullable String failure) {
-    reads.refuseDefinitions(session, request, failure);
+      WorkerSession session, ReadRequest request, long baseRevision, @Nullable String failure) {
+    reads.refuseDefinitions(session, request, baseRevision, failure);
   }
 
   /** Makes sure that a stale fact that was read has a repair, and returns its failure, if any. */
@@ -418,6 +423,11 @@ public final class ShardRepairs {
   /** Returns the number of stale facts at the last tick. Any thread may call it. */
   public int getStaleCount() {
     return staleCount;
+  }
+
+  /** Like {@link #getStaleCount}, without the facts that only a define can unblock. */
+  public int getBacklogCount() {
+    return backlogCount;
   }
 
   /** Returns the number of known functions at the last tick. Any thread may call it. */

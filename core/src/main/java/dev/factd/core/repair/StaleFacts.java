@@ -138,6 +138,7 @@ final class StaleFacts {
       updateFunction(record.getHash());
     }
     checkFact(record, changedKeyHint);
+    queueRowIfGuarded(record, changedKeyHint);
     int row = backlog.getParkedCount() == 0 ? NO_ROW : parkedFacts.findParkedRow(record.getHash());
     if (row == NO_ROW) {
       return;
@@ -152,6 +153,15 @@ final class StaleFacts {
         parkedFacts.recordUnblocking(row);
       }
       queueRow(row, record, changedKeyHint, StatusRows.FAILED);
+    }
+  }
+
+  /** After a change of its closure, the fact may no longer read the guarded record. */
+  private void queueRowIfGuarded(RecordView record, long changedKeyHint) {
+    int row =
+        term.evidence().getSystemRecords().hasGuard() ? backlog.findRow(record.getHash()) : NO_ROW;
+    if (row != NO_ROW && backlog.getKey(row).state() == State.GUARDED) {
+      queueRow(row, record, changedKeyHint, 0);
     }
   }
 

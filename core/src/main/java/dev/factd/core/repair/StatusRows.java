@@ -23,7 +23,12 @@ final class StatusRows {
   static final int INPUT_UNDEFINED = 1 << 5;
   static final int INPUT_IS_HINT = 1 << 6;
   static final int WAIT_CERTAIN = 1 << 7;
-  static final int WAIT_FLAGS = INPUT_BLOCKED | INPUT_UNDEFINED | INPUT_IS_HINT | WAIT_CERTAIN;
+
+  /** A PARKED fact needs an undefined fact, directly or through its inputs. */
+  static final int NEEDS_DEFINITION = 1 << 9;
+
+  static final int WAIT_FLAGS =
+      INPUT_BLOCKED | INPUT_UNDEFINED | INPUT_IS_HINT | WAIT_CERTAIN | NEEDS_DEFINITION;
 
   /** See {@link Task#isMarked}. */
   static final int MARKED = 1 << 8;

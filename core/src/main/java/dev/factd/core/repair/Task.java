@@ -275,6 +275,11 @@ final class Task implements Repair {
     return inputHashBucket;
   }
 
+  /** Whether the task needs an undefined fact, directly or through its inputs. */
+  boolean needsDefinition() {
+    return inputWait != null && attempt != null && attempt.undefinedFactHash != 0;
+  }
+
   boolean hasUndefinedInput() {
     return inputWait != null
         && inputWait.getBlocker().getStatus() == InputStatus.INPUT_STATUS_UNDEFINED;

@@ -26,6 +26,8 @@ import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.FunctionBuckets;
 import dev.factd.protocol.Lease;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -66,7 +68,9 @@ final class TaskStarter {
   private final InputCursor hintCursor = new InputCursor();
   private final InputBuffer inputs = new InputBuffer(Lease.INPUTS_FIELD_NUMBER);
   private final List<InputRef> missingInputs = new ArrayList<>();
-  // Whether the function would read the values of the stored commit, apart from missingInputs.
+  private LongSet guardedInputHashes = new LongOpenHashSet(0);
+  // Whether the function would read the values of the stored commit, apart from the missing and
+  // the guarded inputs.
   private boolean areValuesUnchanged;
   // The failedWait of the present task.
   private @Nullable InputWait failedWait;
@@ -129,6 +133,9 @@ final class TaskStarter {
     }
     // Each shard has these buffers, which must not all keep a large input.
     inputs.reset(0);
+    if (!guardedInputHashes.isEmpty()) {
+      guardedInputHashes = new LongOpenHashSet(0);
+    }
     resolver.releaseInput();
   }
 
@@ -164,7 +171,8 @@ final class TaskStarter {
             functionRevision,
             function.getVersion(),
             changeCount,
-            isUnchanged ? inputs.getInputs() : inputs.copyAttachedInputs());
+            isUnchanged ? inputs.getInputs() : inputs.copyAttachedInputs(),
+            Closure.EMPTY);
     if (isUnchanged) {
       queue.recordStart(LEADER_COST_NANOS);
       recommit(task, record, computation, now);
@@ -262,10 +270,6 @@ final class TaskStarter {
     } catch (RequestException _) {
       tasks.defer(task, 0);
       return false;
-    } catch (GuardedInputException _) {
-      queue.recordStart(LEADER_COST_NANOS);
-      tasks.setState(task, Task.State.GUARDED);
-      return false;
     } catch (ImportRefusedException e) {
       if (e.isTemporary()) {
         tasks.defer(task, 0);
@@ -274,6 +278,15 @@ final class TaskStarter {
       // The run may not need the hint. Otherwise its read fails it.
       areValuesUnchanged = false;
       return true;
+    }
+    if (!guardedInputHashes.isEmpty()) {
+      if (requiresGuardedInput(task, record)) {
+        queue.recordStart(LEADER_COST_NANOS);
+        task.hasReceivedInputs = false;
+        tasks.setState(task, Task.State.GUARDED);
+        return false;
+      }
+      areValuesUnchanged = false;
     }
     if (task.hasReceivedInputs && !missingInputs.isEmpty()) {
       starvedTasks.recordMiss(task);
@@ -306,7 +319,13 @@ final class TaskStarter {
 
   private void resolveInputs(InputCursor hint) {
     while (hint.advance()) {
-      ResolvedInput input = resolver.resolveInput(hint);
+      ResolvedInput input;
+      try {
+        input = resolver.resolveInput(hint);
+      } catch (GuardedInputException _) {
+        guardedInputHashes.add(hint.getHash());
+        continue;
+      }
       if (input == null) {
         missingInputs.add(hint.toRef());
       } else {
@@ -314,6 +333,16 @@ final class TaskStarter {
         areValuesUnchanged &= !input.hasValueChangedSince(hint.getVersion());
       }
     }
+  }
+
+  /** If not, the guarded inputs are only predictions, and the function runs without them. */
+  private boolean requiresGuardedInput(Task task, FactRecord record) {
+    Attempt attempt = task.attempt;
+    if (attempt != null && term.store().getSegments().isCurrent(attempt.closure)) {
+      return attempt.requestedInputs.stream()
+          .anyMatch(input -> guardedInputHashes.contains(input.getHash()));
+    }
+    return missingInputs.isEmpty() && wouldRepeatRun(task, record);
   }
 
   /** Whether the function would repeat the stored commit's run, until it reads a missing input. */

@@ -186,6 +186,7 @@ final class TaskWindow {
         (blocker.isBlocked() ? StatusRows.INPUT_BLOCKED : 0)
             | (task.hasUndefinedInput() ? StatusRows.INPUT_UNDEFINED : 0)
             | (task.requiresInput(blocker.getRef().getHash()) ? 0 : StatusRows.INPUT_IS_HINT)
+            | (task.needsDefinition() ? StatusRows.NEEDS_DEFINITION : 0)
             | (task.isWaitCertain ? StatusRows.WAIT_CERTAIN : 0);
     int row = addRow(task, flags | waitFlags, State.PARKED, 0);
     int edge = NO_ROW;

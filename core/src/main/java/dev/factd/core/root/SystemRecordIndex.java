@@ -24,6 +24,7 @@ public final class SystemRecordIndex {
   // The guards that the revision being applied deletes.
   private final Set<String> endingGuards = new HashSet<>();
   private volatile boolean hasGuard;
+  private volatile long definableRevision;
 
   /** Any thread may call it. */
   public boolean hasGuard() {
@@ -38,6 +39,11 @@ public final class SystemRecordIndex {
   /** Whether a read may define this fact. Any thread may call it. */
   public boolean isDefinableOnRead(String factKey) {
     return findPrefix(definablePrefixes, factKey) != null;
+  }
+
+  /** Returns the revision that last enabled define on read, or 0. Any thread may call it. */
+  public long getDefinableRevision() {
+    return definableRevision;
   }
 
   private static @Nullable String findPrefix(NavigableSet<String> prefixes, String key) {
@@ -69,6 +75,7 @@ public final class SystemRecordIndex {
     return index == SYSTEM_PREFIX.size();
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the node loop writes.
   void indexRecord(RootRecord record) {
     if (!record.key().startsWith(SYSTEM_PREFIX)) {
       return;
@@ -88,6 +95,7 @@ public final class SystemRecordIndex {
         definablePrefixes.remove(prefix);
       } else {
         definablePrefixes.add(prefix);
+        definableRevision = Math.max(definableRevision, record.version());
       }
     } else if (key.startsWith(SystemKeys.SOURCE_PREFIX)) {
       String suffix = key.substring(SystemKeys.SOURCE_PREFIX.length());

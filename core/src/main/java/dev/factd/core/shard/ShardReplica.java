@@ -264,10 +264,10 @@ public final class ShardReplica implements StateMachine {
     }
   }
 
-  /** Returns the number of stale facts at the leader's last tick, or 0 on a follower. */
-  public int getStaleCount() {
+  /** Returns the stale facts that count toward {@code max-stale-facts}, or 0 on a follower. */
+  public int getBacklogCount() {
     ShardLeader current = leader;
-    return current == null ? 0 : current.repairs.getStaleCount();
+    return current == null ? 0 : current.repairs.getBacklogCount();
   }
 
   /** Runs {@code action} on the shard loop if this replica leads. */

@@ -3,12 +3,15 @@ package dev.factd.simulation.scenario;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_NOT_FOUND;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
+import static dev.factd.simulation.scenario.Inspections.listDependents;
+import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.Cancellation;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.RepairState;
@@ -17,8 +20,11 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lookups and functions define the facts that they read, under an enabled prefix. */
 class DefineOnReadTest {
@@ -129,6 +135,66 @@ class DefineOnReadTest {
       assertThat(context.lookupFact(0, "new/tax").getMessage()).contains("not enabled", "new/cost");
       context.putEvidence(POLICY_KEY, 0);
       context.waitUntilValid("new/quote");
+    }
+  }
+
+  @Test
+  void readerDependsOnTheInputWhoseDefinitionWasRefused() {
+    try (TestCluster context = startCluster(1)) {
+      context.writeChange(Change.newBuilder().setDeleteEvidence(POLICY_KEY).build());
+      context.defineFact("reader", Key.ofFact("new/cost"));
+      context.startWorker();
+      context.waitForStatus("reader", FACT_STATUS_FAILED);
+      context.runFor(20_000);
+      assertThat(listDependents(context, KeyKind.KEY_KIND_FACT, "new/cost"))
+          .containsExactly("reader");
+
+      Change change =
+          Change.newBuilder().setRedefineFact(getDefinition(context, "new/cost")).build();
+      long revision = context.writeChange(change).getRevision();
+
+      assertThat(waitForRepairs(context, revision, 1_000).getIsDone()).isTrue();
+      assertThat(context.lookupFact(0, "reader").getStatus()).isEqualTo(FACT_STATUS_VALID);
+    }
+  }
+
+  @Test
+  void readerOfADeletedInputRunsAgainAfterItsLeaseIsReleased() {
+    try (TestCluster context = startCluster(1)) {
+      context.electLeader(TestCluster.SHARD_GROUP, 0);
+      context.putEvidence("rate", FAILING_RATE);
+      lookUp(context, 0, getDefinition(context, "new/cost"));
+      lookUp(context, 0, getDefinition(context, "new/tax"));
+      ManualWorker worker = new ManualWorker(context, 0);
+      worker.commitJob(worker.takeJob());
+      context.waitForStatus("new/tax", FACT_STATUS_FAILED);
+      worker.releaseNextLease("new/tax");
+      int leaseCount =
+          Collections.frequency(context.cluster.getHistory().getLeasedKeys(), "new/tax");
+
+      context.deleteFact("new/cost");
+      context.runFor(200);
+
+      assertThat(Collections.frequency(context.cluster.getHistory().getLeasedKeys(), "new/tax"))
+          .isEqualTo(leaseCount + 2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 5_000})
+  void enablingThePrefixQueuesTheReadersOfAnUndefinedInput(int durationMillis) {
+    try (TestCluster context = startCluster(1)) {
+      context.putEvidence("rate", FAILING_RATE);
+      context.startWorker();
+      lookUp(context, 0, getDefinition(context, "new/tax"));
+      context.waitForStatus("new/tax", FACT_STATUS_FAILED);
+      context.writeChange(Change.newBuilder().setDeleteEvidence(POLICY_KEY).build());
+      context.deleteFact("new/cost");
+      context.runFor(durationMillis);
+
+      context.putEvidence(POLICY_KEY, 0);
+
+      context.waitForStatus("new/cost", FACT_STATUS_FAILED);
     }
   }
 

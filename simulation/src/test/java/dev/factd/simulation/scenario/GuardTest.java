@@ -1,14 +1,22 @@
 package dev.factd.simulation.scenario;
 
 import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
+import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
 import static dev.factd.protocol.RepairState.REPAIR_STATE_INPUT_GUARDED;
+import static dev.factd.simulation.scenario.Inspections.listDependents;
+import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
 import dev.factd.protocol.GuardStatus;
+import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.SystemKeys;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +81,78 @@ class GuardTest {
       endGuard(context);
 
       context.waitUntilValid("quote");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 5_000})
+  void factDependsOnTheGuardedRecordThatItsFirstRunRequested(int durationMillis) {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence(GUARD_KEY, 1);
+      context.defineFact("landed", Key.ofEvidence("cost/1"));
+      context.defineFact("quote", Key.ofFact("landed"));
+      context.startWorker();
+      context.runFor(durationMillis);
+      int leaseCount = context.cluster.getHistory().getLeasedKeys().size();
+
+      long revision = context.putEvidence("cost/1", 2).getRevision();
+
+      assertThat(listDependents(context, KeyKind.KEY_KIND_EVIDENCE, "cost/1"))
+          .containsExactlyInAnyOrder("landed", "quote");
+      assertThat(waitForRepairs(context, revision, 2_000).getIsDone()).isFalse();
+      assertThat(context.cluster.getHistory().getLeasedKeys()).hasSize(leaseCount);
+      endGuard(context);
+      assertThat(waitForRepairs(context, revision, 2_000).getIsDone()).isTrue();
+      assertThat(context.lookupFact(0, "quote").getStatus()).isEqualTo(FACT_STATUS_VALID);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 5_000})
+  void guardBlocksOnlyTheFactsThatReadItsPrefix(int durationMillis) {
+    try (TestCluster context = new TestCluster(1)) {
+      Key cost = Key.ofEvidence("cost/1");
+      Key fallback = Key.ofEvidence("fallback");
+      context.putEvidence("switch", 0);
+      Program.Step branch = new Program.Branch(Key.ofEvidence("switch"), cost, fallback);
+      context.defineFact(
+          "switched", new Program(TestCluster.FUNCTION, List.of(branch), 1_000, 1_000));
+      context.startWorker();
+      context.waitUntilValid("switched");
+      context.putEvidence(GUARD_KEY, 1);
+      context.putEvidence("cost/1", 2);
+      context.runFor(durationMillis);
+      assertThat(context.explainFact("switched").getRepairState())
+          .isEqualTo(REPAIR_STATE_INPUT_GUARDED);
+      assertThat(context.cluster.getHistory().getLeasedKeys()).hasSize(1);
+
+      context.putEvidence("switch", 1);
+      context.defineFact("hinted", TestCluster.createProgram(1_000, 1, fallback), List.of(cost));
+
+      context.runFor(500);
+      assertThat(context.cluster.getHistory().getNotices("switched")).hasSize(2);
+      assertThat(context.cluster.getHistory().getNotices("hinted")).hasSize(1);
+    }
+  }
+
+  @Test
+  void writesAreNotHeldForTheReadersOfAGuardedFact() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.defineFact("landed", Key.ofEvidence("cost/1"));
+      context.defineFact("quote", Key.ofFact("landed"), Key.ofEvidence("rate"));
+      context.startWorker();
+      context.waitUntilValid("quote");
+      context.putEvidence(GUARD_KEY, 1);
+      context.putEvidence("cost/1", 2);
+      context.runFor(5_000);
+
+      for (int value = 0; value < 6; value++) {
+        WriteRequest.Builder put = context.createWrite(Writer.createPut("rate", value)).toBuilder();
+        assertThat(
+                context.waitFor(context.getApi(0).write(put.clearMaxHoldMs().build())).getHeldMs())
+            .isZero();
+        context.runFor(500);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import dev.factd.protocol.Outcome;
 import dev.factd.protocol.OutcomeBatch;
 import dev.factd.protocol.Promotion;
 import dev.factd.protocol.ReadResponse;
+import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
@@ -31,6 +32,7 @@ final class ManualWorker {
   private final Queue<Job> finishedJobs = new ArrayDeque<>();
   private final Queue<CompletableFuture<Outcome>> outcomes = new ArrayDeque<>();
   private final List<Job.Id> promotedIds = new ArrayList<>();
+  private final List<String> keysToRelease = new ArrayList<>();
   private boolean isSilent;
   private boolean readsAllFacts;
 
@@ -66,6 +68,11 @@ final class ManualWorker {
 
   List<Job.Id> getPromotedIds() {
     return promotedIds;
+  }
+
+  /** Returns the next lease of {@code key} before its function starts. */
+  void releaseNextLease(String key) {
+    keysToRelease.add(key);
   }
 
   void stopHeartbeats() {
@@ -197,7 +204,9 @@ final class ManualWorker {
   }
 
   private void continueJob(Job job) {
-    if (job.runProgram() instanceof Program.Suspended suspended) {
+    if (keysToRelease.remove(job.getKey())) {
+      var _ = sendResult(job.createResultRequest(ResultKind.RESULT_KIND_RELEASE));
+    } else if (job.runProgram() instanceof Program.Suspended suspended) {
       startRead(job, suspended.key());
     } else {
       finishedJobs.add(job);

@@ -19,6 +19,7 @@ import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.worker.Worker;
 import java.nio.file.Path;
@@ -42,13 +43,7 @@ class DefinitionLimitsTest {
       FactdClient client = cluster.getClient();
       client.defineAll(createDefinitions(createKeys("first/", 1000), "one"));
 
-      FactdClient shortTimeoutClient = client.withTimeout(Duration.ofMillis(500));
-      waitUntilAsserted(
-          () ->
-              assertThatThrownBy(
-                      () -> shortTimeoutClient.define(createDefinition(createKey(), "one")))
-                  .isInstanceOf(RetryableException.class)
-                  .hasMessageContaining("max-stale-facts"));
+      waitUntilBacklogIsFull(client);
       assertLastKeyIsUndefined(client);
 
       List<String> keys = createKeys("second/", 10_000);
@@ -59,6 +54,62 @@ class DefinitionLimitsTest {
         cluster.waitForValues(keys, 1);
       }
     }
+  }
+
+  @ConcurrentTest
+  void factsInAFullBacklogDefineTheirInputs(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--max-stale-facts=100")) {
+      cluster.getClient().put(SystemKeys.DEFINE_ON_READ_PREFIX + "cost/", encodeNumber(0));
+      List<String> keys = fillBacklog(cluster.getClient());
+
+      try (Worker _ =
+          cluster
+              .buildWorker()
+              .register("one", _ -> encodeNumber(1))
+              .register(
+                  "quote",
+                  context ->
+                      context.readOrDefineFact(createDefinition("cost/" + context.getKey(), "one")))
+              .start()) {
+        cluster.waitForValues(keys, 1);
+      }
+    }
+  }
+
+  @ConcurrentTest
+  void undefinedInputOfAFullBacklogCanBeDefined(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--max-stale-facts=100")) {
+      List<String> keys = fillBacklog(cluster.getClient());
+
+      try (Worker _ =
+          cluster
+              .buildWorker()
+              .register("one", _ -> encodeNumber(1))
+              .register("quote", context -> context.readFact("cost"))
+              .start()) {
+        cluster.getClient().withTimeout(TIMEOUT).define(createDefinition("cost", "one"));
+
+        cluster.waitForValues(keys, 1);
+      }
+    }
+  }
+
+  /** Returns the keys of 200 facts of the function {@code quote}, once defines are refused. */
+  private List<String> fillBacklog(FactdClient client) {
+    List<String> keys = createKeys("quote/", 200);
+    client.defineAll(createDefinitions(keys, "quote"));
+    waitUntilBacklogIsFull(client);
+    return keys;
+  }
+
+  private void waitUntilBacklogIsFull(FactdClient client) {
+    FactdClient shortTimeoutClient = client.withTimeout(Duration.ofMillis(500));
+    waitUntilAsserted(
+        () ->
+            assertThatThrownBy(
+                    () -> shortTimeoutClient.define(createDefinition(createKey(), "one")))
+                .isInstanceOf(RetryableException.class)
+                .hasMessageContaining("max-stale-facts"));
   }
 
   @ConcurrentTest

@@ -31,6 +31,10 @@ public final class StaleFinder {
   /** A revision whose dependents are being checked. */
   private final class Job {
     final long revision;
+
+    /** The log indexes between this and {@link #revision} are reserved for overwritten writes. */
+    final long previousRevision;
+
     final LongList changedHashes;
     final boolean isBulk;
     final DependentSearch search = index.createSearch();
@@ -43,9 +47,10 @@ public final class StaleFinder {
     /** The facts that the search has visited were checked at this revision or a later one. */
     long visitedRevision;
 
-    Job(long revision, LongList changedHashes, boolean isBulk) {
+    Job(long previousRevision, long revision, LongList changedHashes, boolean isBulk) {
       this.isBulk = isBulk;
       this.revision = revision;
+      this.previousRevision = previousRevision;
       this.changedHashes = changedHashes;
     }
 
@@ -96,7 +101,7 @@ public final class StaleFinder {
   public long getProcessedRevision() {
     long revision = indexedRevision;
     for (Job job : jobs) {
-      revision = Math.min(revision, job.revision - 1);
+      revision = Math.min(revision, job.previousRevision);
     }
     return revision;
   }
@@ -123,8 +128,8 @@ public final class StaleFinder {
 
   /** Returns whether the revision needs a search. Its first batch then comes next. */
   public boolean addRevision(long revision, long[] changedHashes) {
-    recordRevision(revision);
     boolean hasJob = addJob(revision, changedHashes);
+    recordRevision(revision);
     isScanTurn &= !hasJob;
     return hasJob;
   }
@@ -142,7 +147,8 @@ public final class StaleFinder {
       }
     }
     if (!newHashes.isEmpty()) {
-      jobs.addFirst(new Job(revision, newHashes, changedHashes.length > MAX_CAUSES_PER_REVISION));
+      boolean isBulk = changedHashes.length > MAX_CAUSES_PER_REVISION;
+      jobs.addFirst(new Job(Math.min(receivedRevision, revision - 1), revision, newHashes, isBulk));
     }
     return !newHashes.isEmpty();
   }
@@ -150,7 +156,7 @@ public final class StaleFinder {
   /** See {@link ReplicaIndex#setLateListener}. An entry is applying, so the check must wait. */
   private void addLateHash(long hash) {
     if (lateJob == null || lateJob.isFinished()) {
-      lateJob = new Job(indexedRevision + 1, LongList.of(), false);
+      lateJob = new Job(indexedRevision, indexedRevision + 1, LongList.of(), false);
       jobs.addFirst(lateJob);
     }
     if (KeyHash.getKind(hash) == KeyHash.SEGMENT) {

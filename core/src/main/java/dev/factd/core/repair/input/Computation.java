@@ -2,6 +2,7 @@ package dev.factd.core.repair.input;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
+import dev.factd.core.fact.Closure;
 import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.InputList;
 import dev.factd.core.fact.InputRef;
@@ -17,6 +18,7 @@ import java.util.List;
  * @param functionRevision the version of {@code functionHash} in the evidence table
  * @param functionVersion the version that the run's worker has announced
  * @param changeCount the evidence table's change count before any of the versions was checked
+ * @param requestedKeys the keys of a read that was refused, which has ended the run
  */
 public record Computation(
     long factHash,
@@ -25,7 +27,8 @@ public record Computation(
     long functionRevision,
     int functionVersion,
     long changeCount,
-    InputList inputs) {
+    InputList inputs,
+    Closure requestedKeys) {
   /** Leaves out the inputs at {@code unreadIndexes}. Indexes out of range are ignored. */
   public Computation withoutInputs(List<Integer> unreadIndexes) {
     return selectInputs(unreadIndexes, List.of());
@@ -46,14 +49,18 @@ public record Computation(
         readIndexes.add(index);
       }
     }
-    return withInputs(inputs.select(readIndexes));
+    return withReads(inputs.select(readIndexes), requestedKeys);
   }
 
   public Computation withoutAnyInput() {
-    return withInputs(new InputList());
+    return withReads(new InputList(), Closure.EMPTY);
   }
 
-  private Computation withInputs(InputList otherInputs) {
+  public Computation withRequestedKeys(Closure keys) {
+    return withReads(inputs, keys);
+  }
+
+  private Computation withReads(InputList otherInputs, Closure otherRequestedKeys) {
     return new Computation(
         factHash,
         keyRevision,
@@ -61,7 +68,8 @@ public record Computation(
         functionRevision,
         functionVersion,
         changeCount,
-        otherInputs);
+        otherInputs,
+        otherRequestedKeys);
   }
 
   public void addOwnEntries(ClosureBuilder closure) {
@@ -71,6 +79,9 @@ public record Computation(
 
   public void addTo(ClosureBuilder closure) {
     inputs.addClosuresTo(closure);
+    if (requestedKeys.getEntryCount() > 0) {
+      closure.addClosure(requestedKeys);
+    }
     addOwnEntries(closure);
   }
 
