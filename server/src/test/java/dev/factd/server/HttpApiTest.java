@@ -323,7 +323,7 @@ final class HttpApiTest {
     sendJson(200, "PUT", "/v1/subscriptions/recreated?prefix=recreated/", "");
     HttpRequest.Builder request = cluster.createRequest(0, "GET", "/v1/notices/recreated", "");
     String idLine = readFirstIdOrData(request);
-    assertThat(idLine).matches("id: [1-9][0-9]*:[0-9a-f]+");
+    assertThat(idLine).matches("id: [1-9][0-9]*/[1-9][0-9]*:[0-9a-f]+");
     request.header("Last-Event-ID", idLine.substring("id: ".length()));
     // More shards may have reported the same id by now.
     assertThat(readFirstIdOrData(request))

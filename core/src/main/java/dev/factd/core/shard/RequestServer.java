@@ -48,6 +48,9 @@ final class RequestServer {
     SplitState split = leader.store.getSplitState();
     if (RequestRouting.isMisrouted(request, split)) {
       replier.accept(ShardReply.newBuilder().setRequiredShardCount(split.map().shardCount()));
+    } else if (leader.replica.host.isLossAccepted(leader.shard)) {
+      // Until the layout has ended that permission, the shard may start empty again.
+      refuseRequest(replier);
     } else if (request.hasDefine()) {
       calls.runOnce(request, replier, recordingReplier -> serveRequest(request, recordingReplier));
     } else {

@@ -45,7 +45,7 @@ public final class ShardLeader implements LeaderLog.Listener {
   final FactInspector inspector;
   final RequestServer requests;
   final ShardHandoff handoff;
-  private final ShardReplica replica;
+  final ShardReplica replica;
   private final TermLoop loop;
   private final LeaderTicks ticks;
   private ShardMap shardMap;

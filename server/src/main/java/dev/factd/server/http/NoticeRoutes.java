@@ -84,7 +84,8 @@ final class NoticeRoutes {
   private void streamNotices(HttpCall call) throws IOException {
     call.getGrant().getCaller().checkSubscription(call.getKey());
     SubscriptionIds ids =
-        SubscriptionIds.parseEventId(call.getExchange().getRequestHeaders().get("Last-Event-ID"));
+        SubscriptionIds.parseEventId(
+            call.getExchange().getRequestHeaders().get("Last-Event-ID"), node.getTopology().join());
     if (!streamPermits.tryAcquire()) {
       throw new HttpException(
           ErrorCode.ERROR_CODE_OVERLOADED,

@@ -298,6 +298,32 @@ class RecoveryEpochTest {
     assertThat(context.lookupFact(1, "late").getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE);
   }
 
+  @SeededTest
+  void acceptedLossCoversNoLaterDefinition(long seed) {
+    TestCluster context = new TestCluster(seed);
+    List<Integer> nodeIds = List.of(0, 1, 2);
+    context.defineQuote();
+    context.runFor(2_000);
+    loseShardLogs(context, nodeIds);
+    nodeIds.forEach(
+        id -> context.cluster.startWithRecoveryFlag(id, Set.copyOf(nodeIds), List.of(0)));
+    context.defineFact("late");
+
+    loseShardLogs(context, nodeIds);
+    nodeIds.forEach(context.cluster::startNode);
+    context.runFor(20_000);
+
+    assertThat(context.lookupFact(0, "late").getStatus()).isEqualTo(FactStatus.FACT_STATUS_REFUSED);
+  }
+
+  private static void loseShardLogs(TestCluster context, List<Integer> nodeIds) {
+    SimulatedConsensus consensus = context.cluster.getConsensus();
+    nodeIds.forEach(context.cluster::crashNode);
+    nodeIds.forEach(
+        id ->
+            consensus.replaceDisk(id, consensus.copyDisk(id).replaceLog(SHARD_GROUP, new Disk())));
+  }
+
   /** It would apply to a later recovery that loses the split of that shard. */
   @SeededTest
   void acceptedLossOfANonexistentShardEndsWithTheRecovery(long seed) {

@@ -6,11 +6,13 @@ import static dev.factd.systemtests.backup.Backups.restoreCluster;
 import static dev.factd.systemtests.backup.Backups.runRestore;
 import static dev.factd.systemtests.backup.Backups.startCluster;
 import static dev.factd.systemtests.backup.Backups.toBytes;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.client.FactdClient;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.PortReservation;
+import dev.factd.testsupport.OpenBugException;
 import dev.factd.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore neither serves beside its original nor repeats a version. */
 class RestoreSafetyTest {
@@ -59,6 +62,31 @@ class RestoreSafetyTest {
         restoreCluster(backup, outputDirectory, ports.getBasePort(), 1, flags)) {
       assertThat(readClusterUid(copy)).isNotEqualTo(readClusterUid(original));
       assertThat(commitFact(copy).getMin()).isGreaterThan(MIN_BASE_VERSION);
+    }
+  }
+
+  /** The minimum stands for a clock that was ahead at the first restore. */
+  @Test
+  @ExpectedToFail(
+      value = "a backup does not know the versions of an earlier restore",
+      withExceptions = OpenBugException.class)
+  void restoreAfterTheClockHasGoneBackLowersNoVersion() throws Exception {
+    original.close();
+    long earlierVersion;
+    try (LocalCluster first =
+        restoreCluster(
+            backup,
+            outputDirectory,
+            ports.getBasePort(),
+            1,
+            "--min-base-version=" + MIN_BASE_VERSION)) {
+      earlierVersion = commitFact(first).getMax();
+    }
+
+    try (LocalCluster second =
+        restoreCluster(backup, directory.resolve("second"), ports.getBasePort(), 1)) {
+      long version = commitFact(second).getMin();
+      assertBugIsFixed(() -> assertThat(version).isGreaterThan(earlierVersion));
     }
   }
 

@@ -2,15 +2,20 @@ package dev.factd.systemtests.scenarios;
 
 import static dev.factd.systemtests.scenarios.Fixtures.encodeNumber;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.factd.client.FactdClient;
 import dev.factd.client.FactdException;
+import dev.factd.client.NoticeConsumer;
 import dev.factd.launcher.LocalNode;
+import dev.factd.testsupport.OpenBugException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every data directory is replaced by an older copy, as by a revert of disk snapshots. */
 class RolledBackClusterTest {
@@ -46,6 +51,60 @@ class RolledBackClusterTest {
       node.restart("--trust-disk");
       assertThat(client.get("stock").getValue()).isEqualTo(encodeNumber(value));
     }
+  }
+
+  @ConcurrentTest
+  @ExpectedToFail(
+      value = "a client's position covers only the root log",
+      withExceptions = OpenBugException.class)
+  void runningClientIsRefusedAfterARollbackOfAFirstDefinition() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      LocalNode node = cluster.getProcesses().getNode(0);
+      FactdClient client = cluster.getClient();
+      client.put("rate", encodeNumber(1));
+      waitUntil("the log is idle", () -> hasStableRevision(client));
+      node.saveDataDirectory();
+      client.defineAll(List.of(Fixtures.createDefinition("quote", "price")));
+      node.restoreDataDirectory();
+      node.restart();
+      cluster.getProcesses().waitUntilReady(Fixtures.TIMEOUT);
+
+      Throwable error =
+          catchThrowable(() -> client.withTimeout(Duration.ofSeconds(20)).lookup("quote"));
+      assertBugIsFixed(() -> assertThat(error).isInstanceOf(FactdException.class));
+    }
+  }
+
+  @ConcurrentTest
+  @ExpectedToFail(
+      value = "a restarted consumer looks like a new one",
+      withExceptions = OpenBugException.class)
+  void consumerThatMissesTheResynchronizationOfItsSubscriptionGetsAnError() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
+      FactdClient client = cluster.getClient();
+      client.subscribe("cache", "");
+      try (NoticeConsumer consumer = client.consume("cache", _ -> {})) {
+        waitUntil("the consumer is served", () -> !consumer.getSubscriptionIds().isEmpty());
+      }
+      cluster.getProcesses().getNode(0).restart("--force-members=0");
+      cluster.getProcesses().waitUntilReady(Fixtures.TIMEOUT);
+      // Another consumer of the subscription resynchronizes first.
+      client.unsubscribe("cache");
+      client.subscribe("cache", "");
+
+      try (NoticeConsumer consumer = client.consume("cache", _ -> {})) {
+        waitUntil(
+            "the consumer is served or refused",
+            () -> !consumer.getSubscriptionIds().isEmpty() || consumer.getTermination().isDone());
+        assertBugIsFixed(() -> assertThat(consumer.getTermination()).isCompletedExceptionally());
+      }
+    }
+  }
+
+  private static boolean hasStableRevision(FactdClient client) throws InterruptedException {
+    long revision = client.getAll(List.of()).getRevision();
+    Thread.sleep(1_000);
+    return client.getAll(List.of()).getRevision() == revision;
   }
 
   /** The learner has the client's position, and forwards the lookups of one shard to the voter. */
