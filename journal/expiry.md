@@ -20,15 +20,25 @@ An expiry names the revision of the put that it ends, so a renewal that precedes
 
 ## Finding due records
 
-A heap of deadlines would need an object for each record, an update for each renewal, and a rebuild at each election. The leader instead reads 4,096
-slots of an off-heap table of deadlines at each tick of 10 ms. A million expiring records are thus up to 2.5 s late (computed, not measured). A cluster
-without such records reads nothing, and a put pays one size check.
+| Index | Why not |
+| --- | --- |
+| One page of 4,096 deadlines for each commit, in hash order (0.6.0) | It fell behind without bound, and walked a whole table that had become sparse. |
+| A heap or a timing wheel | A renewal must move its element, or leave one that stays for up to 24 days. |
+| Each replica deletes what the entry's stamp has passed | It changes how entries apply, and one entry's work has no bound. |
+| **A tournament tree over buckets of the hash table** | Chosen. |
 
-## Holds
+The tree has a lower bound for each 16 to 32 slots. A put lowers it, and nothing else touches it. The leader reads the bucket with the earliest bound once
+that is due, and so corrects it. A new leader reads every bucket once, because the expiries of its predecessor may have been lost.
 
-Not holding renewals is not enough. A feed whose *changed* value is held for longer than the time to live would lose its record although it is alive.
-So a due record publishes its held writes in place of its expiry.
+## Order and rate
+
+Expiries join the queue of writes, so none overtakes a write that the leader has received. A due record first publishes its held writes: a feed whose
+*changed* value is held for longer than the time to live would otherwise lose its record. The expiry follows in any case, since a held write may fail its
+condition, or only test the record.
+
+At most 131,072 expiries are unapplied, so that a backlog delays a write by a bounded time. Each queued change permits two more. Expiries thus outpace any
+write rate, and the nodes' delay limits refuse the excess writes. Refusing only expiring puts was rejected: it would refuse a heartbeat's renewal.
 
 ## Tests
 
-`ExpiryTest`, and a feed in every sixth simulation seed. The oracle reads expiries from the committed log, and derives their effect by itself.
+`RecordExpirerTest`, `ExpiryTest`, and a feed in every sixth simulation seed. The oracle reads expiries from the committed log, and derives their effect by itself.

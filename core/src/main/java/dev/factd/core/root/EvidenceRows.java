@@ -4,7 +4,6 @@ import dev.factd.core.api.RequestException;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
-import dev.factd.core.table.LongTable;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.table.RecordTable;
 import dev.factd.protocol.ErrorCode;
@@ -33,8 +32,7 @@ final class EvidenceRows {
 
   ChangeFilter evidenceChanges = new ChangeFilter();
 
-  // The deadlines of the evidence records that expire.
-  final LongTable deadlines = new LongTable(0);
+  final DeadlineTable deadlines = new DeadlineTable();
 
   // Pairs of hash and version, oldest first apart from those that came from a snapshot.
   final LongArrayFIFOQueue tombstones = new LongArrayFIFOQueue();
@@ -87,7 +85,7 @@ final class EvidenceRows {
   }
 
   MemorySize getMemorySize() {
-    MemorySize size = MemorySize.ofOffHeap(deadlines.getMemoryBytes());
+    MemorySize size = deadlines.getMemorySize();
     for (int kind = 0; kind < KIND_COUNT; kind++) {
       size = size.plus(records[kind].getMemorySize());
     }
@@ -130,11 +128,7 @@ final class EvidenceRows {
       putDeployment(hash, Deployment.decodeRow(record));
       return;
     }
-    if (record.deadlineMillis() != 0) {
-      deadlines.put(hash, record.deadlineMillis());
-    } else if (deadlines.getSize() > 0) {
-      deadlines.remove(hash);
-    }
+    deadlines.put(hash, record.deadlineMillis());
     tombstoneCounts[kind] += (isTombstone ? 1 : 0) - (wasTombstone ? 1 : 0);
     if (isTombstone) {
       tombstones.enqueue(record.version());

@@ -1,56 +1,93 @@
 package dev.factd.core.root;
 
-import dev.factd.core.table.LongTable;
 import dev.factd.core.wire.Expiry;
 import dev.factd.core.wire.RootEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /**
- * Logs the deletes of evidence records whose time to live has ended. It reads a page of the
- * deadlines at each tick, so it needs no index that an election would have to build. Lives for one
- * term of the root leader, on the node loop.
+ * Queues the deletes of evidence records whose time to live has ended, earliest first, behind the
+ * writes that the leader has received. Lives for one term of the root leader, on the node loop. See
+ * journal/expiry.md.
  */
 final class RecordExpirer {
-  private static final int PAGE_SIZE = 4096;
+  /** Bounds the time for which a tick delays a barrier, apart from {@link #creditCount}. */
+  private static final int MAX_BUCKETS_PER_TICK = 16_384;
+
+  private static final int MAX_EXPIRIES_PER_TICK = 32_768;
+
+  /** Bounds the delay of the writes that follow a backlog, apart from {@link #creditCount}. */
+  private static final int MAX_UNAPPLIED_COUNT = 131_072;
 
   /** A node that restarts loses the time since the last entry, so this bounds that loss. */
   private static final long MAX_ENTRY_INTERVAL_MILLIS = 1000;
 
   private final RootLeader leader;
   private final EvidenceTable table;
-  private final LongArrayList page = new LongArrayList();
-  private long cursor;
+  private final LongArrayList dueHashes = new LongArrayList();
 
-  /** The stamp of this class's last entry. No other follows until the table has reached it. */
+  /** The expiries that this term has queued, and that the table lacks. */
+  private long unappliedCount;
+
+  /**
+   * Twice the changes that were queued since the last tick. A tick may exceed its limits by this
+   * count, so a backlog shrinks at any write rate, and the writes bear the delay.
+   */
+  private long creditCount;
+
+  /** The stamp of the last empty entry. No other follows until the table has reached it. */
   private long appendedMillis;
 
   RecordExpirer(RootLeader leader, EvidenceTable table) {
     this.leader = leader;
     this.table = table;
+    // The expiries of an earlier term may have been lost.
+    table.getRows().deadlines.resetTakenHashes();
+  }
+
+  void onChangesQueued(long changeCount) {
+    creditCount += 2 * changeCount;
+  }
+
+  void onExpiriesApplied(int expiryCount) {
+    // An earlier leader may have appended them.
+    unappliedCount = Math.max(0, unappliedCount - expiryCount);
   }
 
   void tick() {
-    LongTable deadlines = table.getRows().deadlines;
-    if (deadlines.getSize() == 0 || table.getClockMillis() < appendedMillis) {
+    long maxBucketCount = MAX_BUCKETS_PER_TICK + creditCount;
+    long maxExpiryCount =
+        Math.clamp(MAX_UNAPPLIED_COUNT - unappliedCount, 0, MAX_EXPIRIES_PER_TICK) + creditCount;
+    creditCount = 0;
+    DeadlineTable deadlines = table.getRows().deadlines;
+    if (deadlines.isEmpty()) {
       return;
     }
     long nowMillis = leader.getClockMillis();
-    RootEntry.Builder entry = RootEntry.newBuilder();
-    page.clear();
-    cursor = deadlines.collectPage(cursor, PAGE_SIZE, page);
-    for (int index = 0; index < page.size(); index++) {
-      long hash = page.getLong(index);
-      // A held write shows that the record's feed is alive.
-      if (deadlines.get(hash) <= nowMillis && !leader.coalescer.publishHeldWrites(hash)) {
-        long writtenRevision = Objects.requireNonNull(table.getRecord(hash)).writtenRevision();
-        entry.addExpiries(Expiry.newBuilder().setKeyHash(hash).setWrittenRevision(writtenRevision));
+    List<Expiry> expiries = new ArrayList<>();
+    for (long count = 0; count < maxBucketCount && expiries.size() < maxExpiryCount; count++) {
+      dueHashes.clear();
+      if (!deadlines.takeDueHashes(nowMillis, dueHashes)) {
+        break;
       }
+      dueHashes.forEach(hash -> expiries.add(prepareExpiry(hash)));
     }
-    if (entry.getExpiriesCount() > 0
-        || nowMillis - table.getClockMillis() >= MAX_ENTRY_INTERVAL_MILLIS) {
+    if (!expiries.isEmpty()) {
+      unappliedCount += expiries.size();
+      leader.addExpiries(expiries);
+    } else if (table.getClockMillis() >= appendedMillis
+        && nowMillis - table.getClockMillis() >= MAX_ENTRY_INTERVAL_MILLIS) {
       appendedMillis = nowMillis;
-      leader.appendEntry(entry.setFormatVersion(RootState.FORMAT_VERSION).build());
+      leader.appendEntry(RootEntry.newBuilder().setFormatVersion(RootState.FORMAT_VERSION).build());
     }
+  }
+
+  /** Queues the record's held writes. If one of them renews it, the expiry has no effect. */
+  private Expiry prepareExpiry(long hash) {
+    leader.coalescer.publishHeldWrites(hash);
+    long writtenRevision = Objects.requireNonNull(table.getRecord(hash)).writtenRevision();
+    return Expiry.newBuilder().setKeyHash(hash).setWrittenRevision(writtenRevision).build();
   }
 }

@@ -1,23 +1,33 @@
 package dev.factd.core.root;
 
+import com.google.common.collect.Lists;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.Expiry;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
+import dev.factd.protocol.Limits;
 import dev.factd.protocol.WriteId;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 
-/** Batches writes into root entries. Lives for one term, on the node loop. */
+/** Batches writes and expiries into root entries. Lives for one term, on the node loop. */
 final class RootLeader {
   private static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final int MAX_ENTRIES_IN_FLIGHT = 4;
   private static final byte[] RESERVATION_PAYLOAD =
       RootEntry.newBuilder().setIsReservedIndex(true).build().toByteArray();
+
+  // An expiry is encoded in 16 bytes, but takes as long to apply as a put of this size.
+  private static final int EXPIRY_BYTES = 64;
+  private static final int MAX_EXPIRIES_PER_GROUP = 4096;
+
+  /** Either writes that must share a revision, or expiries. */
+  private record Group(List<LoggedWrite> writes, List<Expiry> expiries) {}
 
   final long term;
   final WriteCoalescer coalescer;
@@ -31,8 +41,8 @@ final class RootLeader {
   private final CoalescedTask flush;
   private final CoalescedTask flushTimer;
 
-  // The writes of one element must share a revision.
-  private final ArrayDeque<List<LoggedWrite>> unsentGroups = new ArrayDeque<>();
+  // An expiry never overtakes an earlier write, which may renew its record.
+  private final ArrayDeque<Group> unsentGroups = new ArrayDeque<>();
   private long unsentBytes;
   private long bytesInFlight;
   private int entriesInFlight;
@@ -116,11 +126,26 @@ final class RootLeader {
       if (index == writes.size() - 1
           || isDeployment(writes.get(index))
           || isDeployment(writes.get(index + 1))) {
-        unsentGroups.add(writes.size() == 1 ? writes : writes.subList(startIndex, index + 1));
+        unsentGroups.add(
+            new Group(
+                writes.size() == 1 ? writes : writes.subList(startIndex, index + 1), List.of()));
         startIndex = index + 1;
       }
+      LoggedWrite write = writes.get(index);
+      expirer.onChangesQueued(
+          write.getRequest().hasStage()
+              ? Limits.MAX_STAGED_CHANGE_COUNT
+              : write.getKeyHashesCount());
     }
     unsentBytes += countBytes(writes);
+    queueFlush();
+  }
+
+  void addExpiries(List<Expiry> expiries) {
+    for (List<Expiry> part : Lists.partition(expiries, MAX_EXPIRIES_PER_GROUP)) {
+      unsentGroups.add(new Group(List.of(), part));
+    }
+    unsentBytes += (long) expiries.size() * EXPIRY_BYTES;
     queueFlush();
   }
 
@@ -166,15 +191,21 @@ final class RootLeader {
         RootEntry.newBuilder()
             .setFormatVersion(RootState.FORMAT_VERSION)
             .setStableRevision(table.getRevision());
+    RootEntry.Builder expiryEntry =
+        RootEntry.newBuilder().setFormatVersion(RootState.FORMAT_VERSION);
     long entryBytes = 0;
     while (!unsentGroups.isEmpty() && entryBytes < pacing.getRootWindowBytes() / 2) {
-      boolean isDeployment = isDeployment(unsentGroups.element().getFirst());
+      Group next = unsentGroups.element();
+      boolean isDeployment = !next.writes().isEmpty() && isDeployment(next.writes().getFirst());
       if (isDeployment && entry.getWritesCount() > 0) {
         break;
       }
-      List<LoggedWrite> writes = unsentGroups.remove();
-      entry.addAllWrites(writes);
-      entryBytes += countBytes(writes);
+      unsentGroups.remove();
+      entry.addAllWrites(next.writes());
+      if (!next.expiries().isEmpty()) {
+        expiryEntry.addAllExpiries(next.expiries());
+      }
+      entryBytes += countBytes(next.writes()) + (long) next.expiries().size() * EXPIRY_BYTES;
       if (isDeployment) {
         break;
       }
@@ -187,7 +218,12 @@ final class RootLeader {
       appendPayload(RESERVATION_PAYLOAD);
       entry.setFollowsReservedIndex(true);
     }
-    appendEntry(entry.build());
+    if (entry.getWritesCount() > 0) {
+      appendEntry(entry.build());
+    }
+    if (expiryEntry.getExpiriesCount() > 0) {
+      appendEntry(expiryEntry.build());
+    }
     queueFlush();
   }
 

@@ -272,6 +272,9 @@ public final class RootReplica implements StateMachine {
     if (isLayoutChange) {
       listener.onLayoutChange(state.layout);
     }
+    if (leader != null) {
+      leader.expirer.onExpiriesApplied(entry.getExpiriesCount());
+    }
     for (int index = 0; index < entry.getWritesCount(); index++) {
       WriteId id = entry.getWrites(index).getRequest().getId();
       if (!isStartingEpoch) {

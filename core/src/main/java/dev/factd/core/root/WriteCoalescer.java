@@ -110,13 +110,12 @@ final class WriteCoalescer {
     }
   }
 
-  /** Publishes the held writes of a key now. Returns false if it has none. */
-  boolean publishHeldWrites(long keyHash) {
+  /** Publishes the held writes of a key now. */
+  void publishHeldWrites(long keyHash) {
     Group group = groupsByKey.get(keyHash);
     if (group != null) {
       publishGroup(group, loop.getNanoTime());
     }
-    return group != null;
   }
 
   void recordReport(RepairReport report) {

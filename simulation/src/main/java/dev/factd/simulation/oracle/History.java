@@ -199,8 +199,8 @@ public final class History {
             .count();
   }
 
-  public int countExpiries() {
-    return rootEntries.values().stream()
+  public int countExpiriesThrough(long revision) {
+    return rootEntries.headMap(revision, true).values().stream()
         .mapToInt(logged -> logged.entry().getExpiriesCount())
         .sum();
   }

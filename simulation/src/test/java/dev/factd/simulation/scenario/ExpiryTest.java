@@ -10,6 +10,7 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,18 +116,41 @@ class ExpiryTest {
       WriteResponse change = writeWithHold(context, createPut(2, 60_000));
 
       assertThat(change.getHeldMs()).isBetween(200, 400);
-      assertThat(context.cluster.getHistory().countExpiries()).isZero();
+      assertThat(context.cluster.getHistory().countExpiriesThrough(change.getRevision())).isZero();
     }
   }
 
-  private static WriteResponse writeWithHold(TestCluster context, Change change) {
+  @Test
+  void heldBatchRenewsAllItsRecordsBeforeTheirExpiries() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.defineFact(
+          "quote", TestCluster.createProgram(Integer.MAX_VALUE, 900, Key.ofEvidence("rate")));
+      context.startWorker();
+      context.waitUntilValid("quote");
+      writeWithHold(context, createPut(1, 400), createPut("fee", 1, 400));
+      context.runFor(200);
+
+      WriteResponse renewal =
+          writeWithHold(context, createPut(2, 60_000), createPut("fee", 1, 60_000));
+
+      assertThat(renewal.getHeldMs()).isGreaterThan(100);
+      assertThat(context.cluster.getHistory().countExpiriesThrough(renewal.getRevision())).isZero();
+    }
+  }
+
+  private static WriteResponse writeWithHold(TestCluster context, Change... changes) {
     CompletableFuture<WriteResponse> response = new CompletableFuture<>();
-    context.writer.sendWrite(WriteRequest.newBuilder().addChanges(change), response::complete);
+    context.writer.sendWrite(
+        WriteRequest.newBuilder().addAllChanges(List.of(changes)), response::complete);
     return context.waitFor(response);
   }
 
   private static Change createPut(long value, int ttlMillis) {
-    Change.Builder change = Writer.createPut("rate", value).toBuilder();
+    return createPut("rate", value, ttlMillis);
+  }
+
+  private static Change createPut(String key, long value, int ttlMillis) {
+    Change.Builder change = Writer.createPut(key, value).toBuilder();
     change.getPutBuilder().setTtlMs(ttlMillis);
     return change.build();
   }

@@ -1,0 +1,151 @@
+package dev.factd.core.root;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.factd.consensus.ConsensusGroup;
+import dev.factd.core.api.ManualLoop;
+import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.RepairReport;
+import dev.factd.core.wire.RootEntry;
+import dev.factd.protocol.WriteId;
+import dev.factd.protocol.WriteRequest;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** A root leader whose entries commit and apply only when the test says so. */
+class RecordExpirerTest {
+  private final Queue<byte[]> uncommittedPayloads = new ArrayDeque<>();
+  private final ManualLoop loop = new ManualLoop();
+  private final RootState state = new RootState(new EvidenceTable());
+  private RootLeader leader = createLeader();
+  private long sequence;
+
+  @Test
+  void expiryFollowsARenewalThatWaitsForTheEntriesInFlight() throws Exception {
+    submitPuts("rate", 1, 100);
+    applyEntries();
+    long version = getVersion("rate0");
+    for (int index = 0; index < 4; index++) {
+      submitPuts("other" + index, 1, 0);
+      runTicks(1);
+    }
+
+    submitPuts("rate", 1, 60_000);
+    runTicks(20);
+    applyEntries();
+
+    assertThat(getVersion("rate0")).isEqualTo(version);
+  }
+
+  @Test
+  void heldWritesThatOnlyTestARecordDoNotDelayItsExpiry() throws Exception {
+    submitPuts("lock", 1, 100);
+    applyEntries();
+    long version = getVersion("lock0");
+
+    for (int tick = 0; tick < 12; tick++) {
+      leader.coalescer.recordReport(
+          RepairReport.newBuilder()
+              .addRunningKeyHashes(KeyHash.of(KeyHash.EVIDENCE, "rate0"))
+              .build());
+      WriteRequest.Builder request = createPuts("rate", 1, 0);
+      request.addConditionsBuilder().setKey("lock0").setVersion(version);
+      leader.submitWrite(FlatChange.encodeWrite(request.build()));
+      runTicks(1);
+      applyEntries();
+    }
+
+    assertThat(state.table.isTombstone(KeyHash.of(KeyHash.EVIDENCE, "lock0"))).isTrue();
+  }
+
+  @Test
+  void expiriesKeepUpWithPutsThatExceedTheLimitsOfATick() throws Exception {
+    for (int round = 0; round < 8; round++) {
+      submitPuts("tick/" + round + "/", 50_000, 5);
+      runTicks(1);
+      applyEntries();
+    }
+
+    // The last two rounds are not due yet.
+    assertThat(state.table.getEvidenceCount()).isLessThanOrEqualTo(100_000);
+  }
+
+  @Test
+  void dueRecordExpiresAtTheNextTickBesideManyOthers() throws Exception {
+    submitPuts("other", 100_000, 60_000);
+    applyEntries();
+    runTicks(1);
+    submitPuts("rate", 20, 100);
+    applyEntries();
+
+    runTicks(9);
+    applyEntries();
+    assertThat(state.table.getEvidenceCount()).isEqualTo(100_020);
+    runTicks(2);
+    applyEntries();
+    assertThat(state.table.getEvidenceCount()).isEqualTo(100_000);
+  }
+
+  @Test
+  void nextTermRepeatsTheExpiriesThatWereLost() throws Exception {
+    submitPuts("rate", 100, 100);
+    applyEntries();
+    runTicks(20);
+    assertThat(uncommittedPayloads).hasSize(1);
+
+    uncommittedPayloads.clear();
+    leader = createLeader();
+    runTicks(1);
+    applyEntries();
+
+    assertThat(state.table.getEvidenceCount()).isZero();
+  }
+
+  private RootLeader createLeader() {
+    ConsensusGroup group =
+        Reflection.newProxy(
+            ConsensusGroup.class,
+            (_, _, arguments) -> uncommittedPayloads.add((byte[]) arguments[1]));
+    return new RootLeader(1, group, loop, state, new Pacing(), new LogClock(0, 0));
+  }
+
+  private void submitPuts(String prefix, int recordCount, int ttlMillis) {
+    leader.submitWrite(FlatChange.encodeWrite(createPuts(prefix, recordCount, ttlMillis).build()));
+    loop.runFor(0);
+  }
+
+  private WriteRequest.Builder createPuts(String prefix, int recordCount, int ttlMillis) {
+    WriteRequest.Builder request =
+        WriteRequest.newBuilder()
+            .setId(WriteId.newBuilder().setClientId(1).setSequence(++sequence));
+    for (int index = 0; index < recordCount; index++) {
+      request.addChangesBuilder().getPutBuilder().setKey(prefix + index).setTtlMs(ttlMillis);
+    }
+    return request;
+  }
+
+  private void runTicks(int tickCount) {
+    for (int index = 0; index < tickCount; index++) {
+      loop.runFor(TimeUnit.MILLISECONDS.toNanos(10));
+      leader.expirer.tick();
+      loop.runFor(0);
+    }
+  }
+
+  private void applyEntries() throws InvalidProtocolBufferException {
+    for (byte[] payload; (payload = uncommittedPayloads.poll()) != null; loop.runFor(0)) {
+      RootEntry entry = RootEntry.parseFrom(payload);
+      state.applyEntry(state.table.getRevision() + 1, entry);
+      leader.onEntryCommitted(payload.length);
+      leader.expirer.onExpiriesApplied(entry.getExpiriesCount());
+    }
+  }
+
+  private long getVersion(String key) {
+    return state.table.getVersion(KeyHash.of(KeyHash.EVIDENCE, key));
+  }
+}
