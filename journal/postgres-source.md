@@ -62,7 +62,8 @@ the full comparison runs only when that hash changes.
 
 That was not enough either. PostgreSQL sends a commit as soon as it is flushed, which is before other sessions see it, and on a loaded machine the query ran in between. Stopping while
 any DDL is open would stall all tables behind a long `TRUNCATE` and load. So the source keeps writing, with its `position`, and only the `lsn` record for which callers wait stays behind
-while a catalog row of a mapped table has a recent `xmax`. `ATTACH PARTITION` only inserts rows, so a wait can still end up to a second early after it.
+while a catalog row of a mapped table has a recent `xmax`. `ATTACH PARTITION` only inserts rows, so a wait could still end up to a second early after it, until it
+became a [barrier](bugs/source-wait-ends-without-the-commit.md).
 
 A test once stopped with "publication omits mapped columns" on a suitable table. `pg_publication_tables` had waited for the lock of an `ALTER TABLE`, and then
 combined the new column numbers with the statement's old snapshot of their names. The comparison now counts only if the hash is the same before and after it.

@@ -18,18 +18,24 @@ def parse_lsn(text: str) -> int:
 
 
 def wait_for_lsn(get_record: Callable[[str], EvidenceRecord], source: str, lsn: str, timeout_s: float) -> int:
+    """Also wait for the source's barrier: an LSN recurs after a failover, and may precede an asynchronous commit."""
     expected_lsn = parse_lsn(lsn)
     deadline = time.monotonic() + timeout_s
+    prefix = f"factd/source/{source}/"
+    start_revision = get_record(prefix + "position").version
     intervals_ms = itertools.count(1)
     while True:
-        record = get_record(f"factd/source/{source}/lsn")
+        barrier = get_record(prefix + "barrier")
+        record = get_record(prefix + "lsn")
         position = record.value.decode()
-        if record.version != 0 and parse_lsn(position) >= expected_lsn:
-            return record.version
+        if record.version == 0:
+            problem = f"no source named {source!r} has started"
+        elif parse_lsn(position) < expected_lsn:
+            problem = f"source {source} is at {position}, and has not reached {lsn}"
+        elif barrier.version == 0 or int(barrier.value) <= start_revision:
+            problem = f"source {source} has not caught up with PostgreSQL since the wait began"
+        else:
+            return max(record.version, barrier.version)
         if time.monotonic() >= deadline:
-            raise TimeoutError(
-                f"source {source} is at {position}, and has not reached {lsn}"
-                if record.version != 0
-                else f"no source named {source!r} has started"
-            )
+            raise TimeoutError(problem)
         time.sleep(min(next(intervals_ms), _MAX_POLL_INTERVAL_MS) / 1000)

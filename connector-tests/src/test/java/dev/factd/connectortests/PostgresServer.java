@@ -77,7 +77,7 @@ final class PostgresServer implements AutoCloseable {
       setOwner(Files.copy(tls.serverFile(), directory.resolve("data/server.crt")));
     }
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-    runProgram("pg_ctl", "-D", "data", "-l", "log", "-t", "120", "start");
+    startServer();
   }
 
   /** Returns a configuration file for a source. {@code fields} has at least its tables. */
@@ -88,6 +88,10 @@ final class PostgresServer implements AutoCloseable {
         {"name": "%s", "url": "%s", "user": "%s", "password_file": "%s", %s}
         """
             .formatted(name, sourceUrl, ROLE, getPasswordFile(), fields));
+  }
+
+  int getPort() {
+    return ports.getBasePort();
   }
 
   Connection connect() throws SQLException {
@@ -124,6 +128,22 @@ final class PostgresServer implements AutoCloseable {
     runProgram("pg_ctl", "-D", "data", "-l", "log", "-t", "120", "-m", "immediate", "restart");
   }
 
+  /** Copies the data directory, as a snapshot of its volume does. The server stops meanwhile. */
+  void copyDataDirectory() throws IOException, InterruptedException {
+    runWhileStopped("rm -rf copy && cp -a data copy");
+  }
+
+  /** Returns to that copy, which has the timeline and the slots of its time. */
+  void restoreDataDirectory() throws IOException, InterruptedException {
+    runWhileStopped("rm -r data && mv copy data");
+  }
+
+  /** Returns to that copy on a new timeline, as after the promotion of a standby that lags. */
+  void promoteCopy() throws IOException, InterruptedException {
+    runWhileStopped("rm -r data && mv copy data && touch data/standby.signal");
+    runProgram("pg_ctl", "-D", "data", "-t", "120", "promote");
+  }
+
   /** Sends STOP or CONT to the server's processes. */
   void sendSignal(String signal) throws IOException, InterruptedException {
     String pid = Files.readAllLines(directory.resolve("data/postmaster.pid")).getFirst();
@@ -148,6 +168,16 @@ final class PostgresServer implements AutoCloseable {
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException("Cannot remove the server in " + directory, e);
     }
+  }
+
+  private void startServer() throws IOException, InterruptedException {
+    runProgram("pg_ctl", "-D", "data", "-l", "log", "-t", "120", "start");
+  }
+
+  private void runWhileStopped(String script) throws IOException, InterruptedException {
+    runProgram("pg_ctl", "-D", "data", "-t", "120", "stop");
+    runProgram("/bin/sh", "-c", script);
+    startServer();
   }
 
   private static void setOwner(Path path) throws IOException {

@@ -8,97 +8,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.factd.cli.common.ExitStatus;
-import dev.factd.client.FactdClient;
-import dev.factd.client.LookupOptions;
 import dev.factd.launcher.JavaProcess;
 import dev.factd.protocol.Change;
-import dev.factd.protocol.Definition;
 import dev.factd.protocol.EvidenceRecord;
-import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.Lsns;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteRequest;
-import dev.factd.worker.FactContext;
-import dev.factd.worker.Worker;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CountDownLatch;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * Each test has a source, a table and a key prefix with one name, for which "@" stands. The source
- * has a limited token, and uses TLS for both servers.
- */
-class PostgresSourceTest {
-  private static final String TOKEN = "writer-source";
-  private static final String AMOUNT_TABLE =
-      "{\"table\": \"@\", \"key\": \"@/{id}\", \"value\": \"amount\"}";
-  private static final String AMOUNT_QUERY = "SELECT id, amount FROM @ WHERE amount IS NOT NULL";
-  private static final CountDownLatch END_OF_TESTS = new CountDownLatch(1);
-
-  @TempDir static Path directory;
-  private static PostgresServer postgres;
-  private static SecuredNode node;
-  private static FactdClient client;
-  private static Worker worker;
-  private static int testCount;
-
-  private String name;
-
-  @BeforeAll
-  static void startServers() throws Exception {
-    node =
-        new SecuredNode(
-            directory, "-Xmx2g", TOKEN, Stream.of("--prefix=t", "--prefix=factd/source/t"));
-    postgres = new PostgresServer(node.getTlsFiles());
-    client = FactdClient.connect(node.createClientOptions("admin")).withTimeout(TIMEOUT);
-    worker =
-        Worker.builder(node.createClientOptions("worker"))
-            .slots(8)
-            .register("join", PostgresSourceTest::joinInputs)
-            .register(
-                "block",
-                context -> {
-                  ByteString value = joinInputs(context);
-                  if (!value.toStringUtf8().equals("0")) {
-                    END_OF_TESTS.await();
-                  }
-                  return value;
-                })
-            .start();
-  }
-
-  @AfterAll
-  static void stopServers() throws Exception {
-    END_OF_TESTS.countDown();
-    try (var _ = postgres;
-        var _ = node;
-        var _ = client;
-        var _ = worker) {}
-  }
-
-  @BeforeEach
-  void selectName() {
-    name = "t" + ++testCount;
-  }
-
+class PostgresSourceTest extends SourceFixture {
   @Test
   void snapshotAndStreamGiveTheSameText() throws Exception {
     executeSql(
@@ -181,28 +108,39 @@ class PostgresSourceTest {
   }
 
   @Test
-  void largeTransactionIsOneRevisionAndALargerOneStopsTheSource() throws Exception {
+  void largeTransactionIsOneRevisionAndALargerOneCausesASnapshot() throws Exception {
     createAmounts(0);
+    try (var _ = startSource(AMOUNT_TABLE)) {
+      executeAndWait("INSERT INTO @ SELECT generate_series(1, 100000), 0");
+
+      List<Long> versions = new ArrayList<>();
+      client.scanEvidence(name + "/").forEachRemaining(record -> versions.add(record.getVersion()));
+      assertThat(versions).hasSize(100_000).containsOnly(versions.getFirst());
+      assertThat(client.scanEvidence(SystemKeys.STAGE_PREFIX)).isExhausted();
+
+      executeAndWait(
+          """
+          UPDATE @ SET amount = 1 WHERE id = 1; INSERT INTO @ SELECT generate_series(-250000, -1), 0;
+          DELETE FROM @ WHERE id < 0 OR id > 2
+          """);
+
+      assertThat(readEvidence()).isEqualTo(Map.of("1", "1", "2", "0"));
+    }
+  }
+
+  @Test
+  void oversizedValueStopsTheSourceOnlyWhileItsRowHasIt() throws Exception {
+    executeSql("CREATE TABLE @ (id int PRIMARY KEY, amount text); INSERT INTO @ VALUES (1, '1')");
     Connector source = startSource(AMOUNT_TABLE);
 
-    executeAndWait("INSERT INTO @ SELECT generate_series(1, 100000), 0");
-
-    List<Long> versions = new ArrayList<>();
-    client.scanEvidence(name + "/").forEachRemaining(record -> versions.add(record.getVersion()));
-    assertThat(versions).hasSize(100_000).containsOnly(versions.getFirst());
-    assertThat(client.scanEvidence(SystemKeys.STAGE_PREFIX)).isExhausted();
-
-    executeSql(
-        "UPDATE @ SET amount = 1 WHERE id = 1; INSERT INTO @ SELECT generate_series(-250000, -1), 0");
+    executeSql("UPDATE @ SET amount = repeat('9', 2000000)");
 
     assertThat(source.waitForExit(ExitStatus.FAILURE))
-        .contains("more than 250000 keys", "--snapshot");
-    assertThat(client.get(name + "/1").getValue().toStringUtf8()).isEqualTo("0");
+        .contains("the value of row '" + name + "/1'");
     assertThat(runCommand("status").waitForExit(ExitStatus.OK))
-        .containsPattern("Source " + name + " has stopped.*more than 250000 keys");
-
-    executeSql("DELETE FROM @ WHERE id <> 1");
-    try (var _ = startSource(AMOUNT_TABLE, "--snapshot")) {
+        .containsPattern("Source " + name + " has stopped.*the value of row");
+    executeSql("UPDATE @ SET amount = '2'");
+    try (var _ = startSource(AMOUNT_TABLE)) {
       assertEvidence(AMOUNT_QUERY);
     }
   }
@@ -282,6 +220,7 @@ class PostgresSourceTest {
           ALTER TABLE @ DROP amount, ADD amount numeric DEFAULT 7
           DROP TABLE @; CREATE TABLE @ (id int PRIMARY KEY, amount int); INSERT INTO @ VALUES (9, 9)
           ALTER PUBLICATION factd_@ DROP TABLE @; DELETE FROM @ WHERE id = 1; ALTER PUBLICATION factd_@ ADD TABLE @
+          ALTER TABLE @ REPLICA IDENTITY FULL, DROP CONSTRAINT @_pkey; INSERT INTO @ VALUES (1, 5); DELETE FROM @ WHERE amount = 5; ALTER TABLE @ ADD PRIMARY KEY (id)
           """)
   void silentChangeCausesASnapshot(String sql) throws Exception {
     createAmounts(2);
@@ -290,6 +229,101 @@ class PostgresSourceTest {
 
       assertEvidence(AMOUNT_QUERY);
     }
+  }
+
+  /** PostgreSQL does not publish the update, and the catalog ends as it began. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TABLE @               | ALTER TABLE @ DETACH PARTITION @_part        | ALTER TABLE @ ATTACH PARTITION @_part DEFAULT
+          TABLE @               | ALTER TABLE @_part DETACH PARTITION @_leaf   | ALTER TABLE @_part ATTACH PARTITION @_leaf DEFAULT
+          TABLE @               | ALTER TABLE @_leaf SET UNLOGGED              | ALTER TABLE @_leaf SET LOGGED
+          ALL TABLES            | ALTER TABLE @_leaf SET UNLOGGED              | ALTER TABLE @_leaf SET LOGGED
+          TABLES IN SCHEMA @_in | ALTER TABLE @_in.@_part SET SCHEMA public    | ALTER TABLE @_part SET SCHEMA @_in
+          """)
+  void updateOutsideThePublicationCausesASnapshot(String scope, String removal, String addition)
+      throws Exception {
+    executeSql(
+        """
+        CREATE SCHEMA @_in; CREATE TABLE @ (id int PRIMARY KEY, amount int) PARTITION BY LIST (id);
+        CREATE TABLE @_part PARTITION OF @ DEFAULT PARTITION BY LIST (id);
+        CREATE TABLE @_leaf PARTITION OF @_part DEFAULT; INSERT INTO @ VALUES (1, 1);
+        CREATE PUBLICATION factd_@ FOR %s; %s
+        """
+            .formatted(scope, scope.contains("SCHEMA") ? addition : ""));
+    try (var _ = startSource(AMOUNT_TABLE)) {
+      executeAndWait(removal + "; UPDATE @_leaf SET amount = 2; " + addition);
+
+      assertThat(readEvidence()).isEqualTo(Map.of("1", "2"));
+    } finally {
+      executeSql("DROP PUBLICATION factd_@");
+    }
+  }
+
+  @Test
+  void nestedDomainsHaveTheEncodingOfTheirBaseType() throws Exception {
+    executeSql(
+        """
+        CREATE DOMAIN @_inner AS bool; CREATE DOMAIN @_outer AS @_inner;
+        CREATE TABLE @ (id int PRIMARY KEY, flag @_outer, price money, day date, at timetz);
+        INSERT INTO @ VALUES (1, false, 2, '2020-01-02', '03:04:05+01')
+        """);
+    try (var _ =
+        startSource(AMOUNT_TABLE.replace("\"amount\"", "[\"flag\", \"price\", \"day\", \"at\"]"))) {
+      executeAndWait("INSERT INTO @ SELECT 2, flag, price, day, at FROM @");
+
+      String value =
+          "{\"flag\":false,\"price\":\"$2.00\",\"day\":\"2020-01-02\",\"at\":\"03:04:05+01\"}";
+      assertThat(readEvidence()).isEqualTo(Map.of("1", value, "2", value));
+    }
+  }
+
+  @Test
+  void moneyOfAnotherLocaleIsRefused() throws Exception {
+    executeSql("CREATE TABLE @ (id int PRIMARY KEY, amount money[])");
+    // The empty name selects the server's environment, so the test needs no installed locale.
+    executeSql("ALTER DATABASE postgres SET lc_monetary = ''");
+    try {
+      assertThat(launchSource(AMOUNT_TABLE).waitForExit(ExitStatus.FAILURE))
+          .contains("has the type money");
+    } finally {
+      executeSql("ALTER DATABASE postgres RESET lc_monetary");
+    }
+  }
+
+  @Test
+  void storedGeneratedColumnInTheIdentityIsPublished() throws Exception {
+    createAmounts(2);
+    executeSql(
+        "ALTER TABLE @ REPLICA IDENTITY FULL, ADD gross numeric GENERATED ALWAYS AS (amount * 2) STORED");
+    try (var _ = startSource(AMOUNT_TABLE)) {
+      executeAndWait("UPDATE @ SET amount = 1 WHERE id = 1; DELETE FROM @ WHERE id = 2");
+
+      assertThat(readEvidence()).isEqualTo(Map.of("1", "1"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DROP CONSTRAINT @_pkey                                                        | may have the same key
+          REPLICA IDENTITY FULL, ADD gross numeric GENERATED ALWAYS AS (amount) VIRTUAL | the generated column "gross"
+          """)
+  void tableThatCannotBeUpdatedWhilePublishedLeavesThePublication(
+      String change, String expectedMessage) throws Exception {
+    createAmounts(1);
+    Connector source = startSource(AMOUNT_TABLE);
+
+    executeSql("ALTER TABLE @ " + change);
+
+    assertThat(source.waitForExit(ExitStatus.FAILURE)).contains(expectedMessage);
+    assertThat(launchSource(AMOUNT_TABLE).waitForExit(ExitStatus.FAILURE))
+        .contains(expectedMessage);
+    executeSql("UPDATE @ SET amount = 1");
   }
 
   /** Each statement changes the text of a value, but no row and no column. */
@@ -333,6 +367,56 @@ class PostgresSourceTest {
     try (var _ = startSource(AMOUNT_TABLE)) {
       assertThat(readEvidence()).isEqualTo(Map.of("old", "1"));
     }
+  }
+
+  @Test
+  void columnsThatExchangeTheirNamesTwiceCauseASnapshot() throws Exception {
+    executeSql(
+        "CREATE TABLE @ (id int PRIMARY KEY, amount int, cents int); INSERT INTO @ VALUES (1, 1, 100)");
+    String exchange =
+        "ALTER TABLE @ RENAME amount TO old; ALTER TABLE @ RENAME cents TO amount; ALTER TABLE @ RENAME old TO cents;";
+    try (var _ = startSource(AMOUNT_TABLE)) {
+      executeAndWait(exchange + "UPDATE @ SET amount = 200, cents = 2;" + exchange);
+
+      assertThat(readEvidence()).isEqualTo(Map.of("1", "2"));
+    }
+  }
+
+  @Test
+  void dropOfAPrecedingColumnKeepsAllVersions() throws Exception {
+    executeSql(
+        "CREATE TABLE @ (note text, id int PRIMARY KEY, amount int); INSERT INTO @ VALUES ('', 1, 1)");
+    try (var _ = startSource(AMOUNT_TABLE)) {
+      long version = readVersion("@/1");
+
+      executeAndWait("ALTER TABLE @ DROP note; INSERT INTO @ VALUES (2, 2)");
+
+      assertEvidence(AMOUNT_QUERY);
+      assertThat(readVersion("@/1")).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void abortedDdlDelaysNoWaitBehindAnOlderTransaction() throws Exception {
+    createAmounts(1);
+    try (var _ = startSource(AMOUNT_TABLE);
+        Connection connection = postgres.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; SELECT pg_current_xact_id()");
+      executeSql("BEGIN; ALTER TABLE @ ADD other int; ROLLBACK");
+
+      executeAndWait("UPDATE @ SET amount = 5");
+
+      assertEvidence(AMOUNT_QUERY);
+    }
+  }
+
+  @Test
+  void missingPasswordStopsTheSource() throws Exception {
+    List<String> arguments = createArguments("", AMOUNT_TABLE);
+    replaceInConfig("\"password_file\": \"[^\"]*\",", "");
+
+    assertThat(new Connector(arguments).waitForExit(ExitStatus.FAILURE)).contains("no password");
   }
 
   @Test
@@ -386,6 +470,7 @@ class PostgresSourceTest {
       executeAndWait(
           "ALTER TABLE @ DROP note, ADD other int, ALTER amount SET DEFAULT 5; INSERT INTO @ VALUES (3)");
       executeAndWait("VACUUM FULL @");
+      executeAndWait("REINDEX TABLE CONCURRENTLY @");
 
       assertEvidence(AMOUNT_QUERY);
       assertThat(client.get(name + "/1").getVersion()).isEqualTo(version);
@@ -431,7 +516,8 @@ class PostgresSourceTest {
           List.of(
               "UPDATE @ SET id = 12 WHERE id = 2",
               "TRUNCATE @_low",
-              "ALTER TABLE @ DETACH PARTITION @_high")) {
+              "ALTER TABLE @ DETACH PARTITION @_high",
+              "ALTER TABLE @ ATTACH PARTITION @_high DEFAULT")) {
         executeAndWait(sql);
         assertEvidence(AMOUNT_QUERY);
       }
@@ -448,7 +534,8 @@ class PostgresSourceTest {
           CREATE TABLE @ (id int NOT NULL, amount int)            | may have the same key
           CREATE TABLE @ (id int UNIQUE, amount int)              | must be NOT NULL
           CREATE TABLE @ (id int NOT NULL UNIQUE, amount int)     | REPLICA IDENTITY FULL
-          CREATE TABLE @ (id int PRIMARY KEY, amount regclass[])  | a type such as regclass
+          CREATE TABLE @ (id int PRIMARY KEY, amount regclass[])  | has the type regclass
+          CREATE TABLE @ (id int PRIMARY KEY, amount int); CREATE TABLE @_child () INHERITS (@) | inherits from table
           CREATE UNLOGGED TABLE @ (id int PRIMARY KEY, amount int) | is unlogged
           CREATE TABLE @ (id int PRIMARY KEY, amount int GENERATED ALWAYS AS (id) STORED) | is generated
           CREATE TABLE @ (id int PRIMARY KEY, amount int); CREATE PUBLICATION factd_@ FOR TABLE @ WHERE (id > 0) | omits rows
@@ -484,13 +571,29 @@ class PostgresSourceTest {
         .noneMatch(status -> status.getName().equals(name));
   }
 
+  /** Like a restore of factd, the removal takes the older instance's generation from the record. */
+  @Test
+  void instanceThatStartsAfterTheStateWasLostFencesAnOlderOne() throws Exception {
+    createAmounts(1);
+    startSource(AMOUNT_TABLE).close();
+    try (JavaProcess older = startSourceProcess("")) {
+      waitForSource();
+      older.pause();
+      client.delete(SystemKeys.getSourceStateKey(name));
+
+      try (var _ = startSource(AMOUNT_TABLE)) {
+        older.resume();
+
+        assertThat(older.waitForExit(TIMEOUT)).isTrue();
+        assertThat(older.getExitCode()).as(older.readLogTail()).isEqualTo(ExitStatus.CONFLICT);
+      }
+    }
+  }
+
   @Test
   void pausedInstanceLosesItsHeartbeatAndIsFenced() throws Exception {
     createAmounts(1);
-    try (JavaProcess first =
-        JavaProcess.builder("dev.factd.cli.Main", directory.resolve("source.log"))
-            .addArguments(createArguments("\"heartbeat_ttl_ms\": 2000, ", AMOUNT_TABLE))
-            .start()) {
+    try (JavaProcess first = startSourceProcess("\"heartbeat_ttl_ms\": 2000, ")) {
       defineFact("join", SystemKeys.getSourceHeartbeatKey("@"));
       waitUntilAsserted(() -> assertThat(waitForFact()).isEqualTo("alive"));
 
@@ -535,95 +638,5 @@ class PostgresSourceTest {
               .setMaxHoldMs(0)
               .build());
     }
-  }
-
-  private static ByteString joinInputs(FactContext context) {
-    return copyFromUtf8(
-        context.readEvidence(List.of(context.getParameters().toStringUtf8().split(" "))).stream()
-            .map(value -> value.map(ByteString::toStringUtf8).orElse("-"))
-            .collect(Collectors.joining(" ")));
-  }
-
-  private void defineFact(String function, String inputKeys) {
-    client.define(
-        Definition.newBuilder()
-            .setKey(name)
-            .setFunction(function)
-            .setParameters(copyFromUtf8(inputKeys.replace("@", name)))
-            .build());
-  }
-
-  private String waitForFact() {
-    LookupResult result = client.lookup(name, LookupOptions.waitFor(TIMEOUT));
-    assertThat(result.getStatus()).isEqualTo(FACT_STATUS_VALID);
-    return result.getValue().toStringUtf8();
-  }
-
-  private void createAmounts(int rowCount) throws SQLException {
-    executeSql(
-        "CREATE TABLE @ (id int PRIMARY KEY, amount numeric, note text);"
-            + "INSERT INTO @ SELECT generate_series(1, %s), 0".formatted(rowCount));
-  }
-
-  private void executeSql(String sql) throws SQLException {
-    postgres.executeSql(sql.replace("@", name));
-  }
-
-  private void executeAndWait(String sql) throws Exception {
-    executeSql(sql);
-    waitForSource();
-  }
-
-  private void waitForSource() throws Exception {
-    runCommand("source", "wait", name, postgres.readCurrentLsn(), "--timeout=2m")
-        .waitForExit(ExitStatus.OK);
-  }
-
-  private String readPosition() {
-    return client.get(SystemKeys.getSourcePositionKey(name)).getValue().toStringUtf8();
-  }
-
-  private void assertEvidence(String query) throws SQLException {
-    assertThat(readEvidence()).isEqualTo(postgres.queryMap(query.replace("@", name)));
-  }
-
-  /** Returns the values by their keys without the prefix. */
-  private Map<String, String> readEvidence() {
-    Map<String, String> values = new HashMap<>();
-    client
-        .scanEvidence(name + "/")
-        .forEachRemaining(
-            record ->
-                values.put(
-                    record.getKey().substring(name.length() + 1),
-                    record.getValue().toStringUtf8()));
-    return values;
-  }
-
-  /** Returns when the source has all earlier transactions. */
-  private Connector startSource(String tables, String... extraArguments) throws Exception {
-    Connector source = launchSource(tables, extraArguments);
-    // It makes the LSN exceed that of any earlier instance.
-    executeAndWait("SELECT pg_logical_emit_message(true, '@', '')");
-    return source;
-  }
-
-  private Connector launchSource(String tables, String... extraArguments) throws IOException {
-    List<String> arguments = new ArrayList<>(createArguments("", tables));
-    arguments.addAll(List.of(extraArguments));
-    return new Connector(arguments);
-  }
-
-  private List<String> createArguments(String fields, String tables) throws IOException {
-    Path file =
-        postgres.writeSourceConfig(
-            directory.resolve(name + ".json"),
-            name,
-            fields + "\"tables\": [" + tables.replace("@", name) + "]");
-    return node.addConnectionOptions(TOKEN, List.of("source", "postgres", "--config=" + file));
-  }
-
-  private static Connector runCommand(String... arguments) {
-    return new Connector(node.addConnectionOptions(TOKEN, List.of(arguments)));
   }
 }

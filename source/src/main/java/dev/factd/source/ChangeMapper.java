@@ -2,8 +2,10 @@ package dev.factd.source;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 
@@ -15,23 +17,34 @@ final class ChangeMapper {
 
   private final List<SourceTable> tables;
   private final TransactionBatcher batcher;
+  private final SchemaWatcher schemaWatcher;
   private final ListMultimap<Integer, Binding> bindingsByOid = ArrayListMultimap.create();
 
-  ChangeMapper(List<SourceTable> tables, TransactionBatcher batcher) {
+  ChangeMapper(List<SourceTable> tables, TransactionBatcher batcher, SchemaWatcher schemaWatcher) {
     this.tables = tables;
     this.batcher = batcher;
+    this.schemaWatcher = schemaWatcher;
   }
 
   /** The message has the schema at the time of the next changes, which may be long ago. */
-  void bindRelation(PgOutput.Relation relation) {
-    bindingsByOid.removeAll(relation.oid());
+  void bindRelation(PgOutput.Relation relation) throws InterruptedException {
+    Iterator<Binding> previousBindings = bindingsByOid.removeAll(relation.oid()).iterator();
     for (SourceTable table : tables) {
-      if (countRelations(table, Set.of(relation.oid())) > 0) {
-        int[] indexes =
-            table.columns().stream()
-                .mapToInt(column -> findField(table, column, relation))
-                .toArray();
-        bindingsByOid.put(relation.oid(), new Binding(table, new RowEncoder(table), indexes));
+      for (SourceTable.Relation stored : table.relations()) {
+        if (stored.oid() == relation.oid()) {
+          int[] indexes =
+              table.columns().stream()
+                  .mapToInt(column -> findField(table, column, relation))
+                  .toArray();
+          List<Integer> expectedIndexes =
+              previousBindings.hasNext()
+                  ? Ints.asList(previousBindings.next().fieldIndexes())
+                  : stored.fieldIndexes();
+          if (!Ints.asList(indexes).equals(expectedIndexes)) {
+            schemaWatcher.checkMovedColumns(table, relation.oid());
+          }
+          bindingsByOid.put(relation.oid(), new Binding(table, new RowEncoder(table), indexes));
+        }
       }
     }
   }
@@ -85,7 +98,7 @@ final class ChangeMapper {
     for (int index = 0; index < relation.columns().size(); index++) {
       PgOutput.Column field = relation.columns().get(index);
       if (field.name().equals(column.name())
-          && field.typeOid() == column.typeOid()
+          && field.typeOid() == column.type().oid()
           && (field.isInReplicaIdentity() || !isKey)) {
         return index;
       }

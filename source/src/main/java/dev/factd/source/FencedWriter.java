@@ -5,27 +5,27 @@ import com.google.protobuf.ByteString;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Lsns;
 import dev.factd.protocol.Revisions;
+import dev.factd.protocol.SourceKeys;
 import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes evidence together with the source's LSN, one write at a time. Each is conditional on the
- * state record, which a newer instance replaces, and on the previous LSN, which a recovery of factd
- * may lose. After any exception, the caller must {@link #claimSource} again.
+ * Writes evidence together with the source's position, one write at a time. Each is conditional on
+ * the state record, which a newer instance replaces, and on the previous position, which a recovery
+ * of factd may lose. After any exception, the caller must {@link #claimSource} again.
  */
 final class FencedWriter {
-  /** The LSN of a source that has not finished its snapshot. */
-  static final long NO_LSN = 0;
-
   private static final int MAX_ERROR_LENGTH = 2000;
 
   /** How a write treats the facts that depend on its records. */
@@ -39,17 +39,18 @@ final class FencedWriter {
   }
 
   private record RunningWrite(
-      CompletableFuture<WriteResponse> response, long lsn, boolean hasState) {}
+      CompletableFuture<WriteResponse> response, Position position, boolean hasState) {}
 
   private final FactdClient client;
   private final SourceConfig config;
   private final String stateKey;
   private final String positionKey;
+  private final String commitKey;
   private SourceState state = new SourceState(UUID.randomUUID().toString(), 0, "", Schema.NONE);
   private boolean isStateChanged;
   private long stateVersion;
-  private long lsn;
-  private long lsnVersion;
+  private volatile Position position = Position.NONE;
+  private volatile long lsnVersion;
   private @Nullable RunningWrite runningWrite;
 
   FencedWriter(FactdClient client, SourceConfig config) {
@@ -57,24 +58,34 @@ final class FencedWriter {
     this.config = config;
     this.stateKey = SystemKeys.getSourceStateKey(config.name);
     this.positionKey = SystemKeys.getSourcePositionKey(config.name);
+    this.commitKey = SourceKeys.getSourceCommitKey(config.name);
   }
 
   /** Fences every earlier write, also one of this instance whose outcome is unknown. */
   void claimSource() {
     runningWrite = null;
-    EvidenceRecord record = client.get(stateKey);
+    GetResponse response = client.getAll(List.of(stateKey));
+    EvidenceRecord record = response.getRecords(0);
     SourceState stored = SourceState.decodeRecord(record);
     boolean isOwner = stored.instance().equals(state.instance());
     if (!isOwner && state.generation() > 0 && stored.generation() >= state.generation()) {
       throw new FencedException(config.name);
     }
-    long generation = Math.max(state.generation(), stored.generation() + (isOwner ? 0 : 1));
+    long generation =
+        state.generation() > 0
+            ? state.generation()
+            : Math.max(stored.generation() + 1, response.getRevision());
     state = new SourceState(state.instance(), generation, stored.timeline(), stored.schema());
     isStateChanged = false;
     stateVersion = getRevision(client.compareAndSet(stateKey, record.getVersion(), state.encode()));
-    EvidenceRecord lsnRecord = client.get(positionKey);
-    lsnVersion = lsnRecord.getVersion();
-    lsn = lsnVersion == 0 ? NO_LSN : Lsns.parseLsn(lsnRecord.getValue().toStringUtf8());
+    GetResponse records = client.getAll(List.of(positionKey, commitKey));
+    lsnVersion = records.getRecords(0).getVersion();
+    position =
+        lsnVersion == 0
+            ? Position.NONE
+            : new Position(
+                Lsns.parseLsn(records.getRecords(0).getValue().toStringUtf8()),
+                records.getRecords(1).getValue().toStringUtf8());
   }
 
   static ByteString encodeLsn(long lsn) {
@@ -92,12 +103,12 @@ final class FencedWriter {
     state = next;
   }
 
-  /** Returns the LSN of the last write that factd has acknowledged. */
-  long getLsn() {
-    return lsn;
+  /** Returns the position of the last write that factd has acknowledged. Any thread may call it. */
+  Position getPosition() {
+    return position;
   }
 
-  /** Returns the revision of that write. */
+  /** Returns the revision of that write. Any thread may call it. */
   long getLastRevision() {
     return lsnVersion;
   }
@@ -110,9 +121,10 @@ final class FencedWriter {
   }
 
   /** Waits for the previous write, and then sends {@code changes}, which it takes over. */
-  void startWrite(ChangeSet changes, long newLsn, Mode mode) throws InterruptedException {
+  void startWrite(ChangeSet changes, Position newPosition, Mode mode) throws InterruptedException {
     awaitWrite();
-    changes.setValue(positionKey, encodeLsn(newLsn));
+    changes.setValue(positionKey, encodeLsn(newPosition.lsn()));
+    changes.setValue(commitKey, ByteString.copyFromUtf8(newPosition.commitId()));
     if (isStateChanged) {
       changes.setValue(stateKey, state.encode());
     }
@@ -129,7 +141,7 @@ final class FencedWriter {
         isLarge
             ? CompletableFuture.completedFuture(client.writeStaged(request))
             : client.async().write(request);
-    runningWrite = new RunningWrite(response, newLsn, isStateChanged);
+    runningWrite = new RunningWrite(response, newPosition, isStateChanged);
     isStateChanged = false;
   }
 
@@ -144,7 +156,7 @@ final class FencedWriter {
       throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }
     runningWrite = null;
-    lsn = write.lsn();
+    position = write.position();
     if (write.hasState()) {
       stateVersion = lsnVersion;
     }
@@ -168,7 +180,7 @@ final class FencedWriter {
         SystemKeys.getSourceErrorKey(config.name),
         ByteString.copyFromUtf8(Ascii.truncate(message, MAX_ERROR_LENGTH, "...")));
     if (isStopping) {
-      changes.setValue(SystemKeys.getSourceHeartbeatKey(config.name), null);
+      Heartbeat.addDeletes(changes, config.name);
     }
     client.write(createRequest(changes).setMaxHoldMs(0).build());
   }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class PgOutput {
   sealed interface Message {}
 
-  record Begin() implements Message {}
+  /** {@code position} identifies the transaction. */
+  record Begin(Position position, int transactionId) implements Message {}
 
   /** {@code endLsn} is the position after the transaction. */
   record Commit(long endLsn) implements Message {}
@@ -32,7 +33,7 @@ final class PgOutput {
 
   record Truncate(Set<Integer> oids) implements Message {}
 
-  /** The name of a type or of a replication origin. */
+  /** The name of a type or of a replication origin, or a logical decoding message. */
   record Ignored() implements Message {}
 
   private PgOutput() {}
@@ -41,15 +42,23 @@ final class PgOutput {
   static Message decodeMessage(ByteBuffer buffer) {
     char type = (char) buffer.get();
     return switch (type) {
-      case 'B' -> new Begin();
+      case 'B' -> decodeBegin(buffer);
       // Flags and the LSN of the commit record come first.
       case 'C' -> new Commit(buffer.getLong(buffer.position() + Byte.BYTES + Long.BYTES));
       case 'R' -> decodeRelation(buffer);
       case 'I', 'U', 'D' -> decodeRowChange(buffer);
       case 'T' -> decodeTruncate(buffer);
-      case 'Y', 'O' -> new Ignored();
+      case 'Y', 'O', 'M' -> new Ignored();
       default -> throw new SourceException("pgoutput has sent the unknown message type " + type);
     };
+  }
+
+  private static Begin decodeBegin(ByteBuffer buffer) {
+    long commitLsn = buffer.getLong();
+    long commitMicros = buffer.getLong();
+    int transactionId = buffer.getInt();
+    String commitId = Integer.toUnsignedString(transactionId) + " " + commitMicros;
+    return new Begin(new Position(commitLsn, commitId), transactionId);
   }
 
   private static Relation decodeRelation(ByteBuffer buffer) {

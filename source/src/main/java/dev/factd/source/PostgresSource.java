@@ -4,6 +4,7 @@ import dev.factd.client.FactdClient;
 import dev.factd.client.FactdException;
 import dev.factd.client.PermanentException;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -15,26 +16,28 @@ import org.slf4j.LoggerFactory;
 /** Mirrors PostgreSQL tables as evidence: a snapshot, and then each transaction atomically. */
 public final class PostgresSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSource.class);
-  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   /**
-   * The SQLSTATEs of: authorization, a missing database, a privilege, a table name's syntax, a lack
-   * of slots, and an unsupported feature.
+   * The SQLSTATEs of: authorization, a missing password or TLS support, a missing database, a
+   * privilege, a table name's syntax, a lack of slots, and an unsupported feature.
    */
   private static final List<String> PERMANENT_STATE_PREFIXES =
-      List.of("28", "3D000", "42501", "4260", "53400", "0A000");
+      List.of("28", "08004", "3D000", "42501", "4260", "53400", "0A000");
 
   private final FactdClient client;
   private final SourceConfig config;
   private final FencedWriter writer;
   private @Nullable String snapshotCause;
+  // A silent server may be waiting for a transaction or scanning, so each timeout doubles it.
+  private Duration snapshotTimeout;
 
   /** With {@code isSnapshotRequested}, it starts with a snapshot although it may not need one. */
   public PostgresSource(FactdClient client, SourceConfig config, boolean isSnapshotRequested) {
     this.client = client;
     this.config = config;
     this.writer = new FencedWriter(client, config);
+    this.snapshotTimeout = config.queryTimeout;
     this.snapshotCause = isSnapshotRequested ? "--snapshot is set" : null;
   }
 
@@ -73,20 +76,43 @@ public final class PostgresSource {
   }
 
   private void runSession() throws SQLException, IOException, InterruptedException {
-    try (Database control = Database.connect(config, QUERY_TIMEOUT)) {
-      // An instance with a mistake in its configuration stops here, and fences no running one.
-      Catalog catalog = new Catalog(control, config);
-      catalog.checkServer();
-      List<SourceTable> tables = catalog.publishTables();
-      try (Database replication = Database.connectForReplication(config)) {
-        writer.claimSource();
-        ReplicationSlot slot = new ReplicationSlot(control, replication, config);
-        SourceSession session = new SourceSession(client, config, writer, catalog, slot);
-        session.ensureSnapshot(tables, snapshotCause);
-        snapshotCause = null;
-        session.followStream(tables);
+    try (Database control = Database.connect(config, config.queryTimeout)) {
+      Publication publication = new Publication(control, config);
+      try {
+        mirrorTables(control, new Catalog(control, config, publication));
+      } catch (SourceException e) {
+        publication.removeBlockedTables();
+        throw e;
       }
     }
+  }
+
+  private void mirrorTables(Database control, Catalog catalog)
+      throws SQLException, IOException, InterruptedException {
+    // An instance with a mistake in its configuration stops here, and fences no running one.
+    catalog.checkServer();
+    List<SourceTable> tables = catalog.publishTables();
+    try (Database replication = Database.connectForReplication(config)) {
+      writer.claimSource();
+      ReplicationSlot slot = new ReplicationSlot(control, replication, config);
+      SourceSession session = new SourceSession(client, config, writer, catalog, slot);
+      ensureSnapshot(session, tables);
+      session.followStream(tables);
+    }
+  }
+
+  private void ensureSnapshot(SourceSession session, List<SourceTable> tables)
+      throws SQLException, IOException, InterruptedException {
+    try {
+      session.ensureSnapshot(tables, snapshotCause, snapshotTimeout);
+    } catch (SQLException e) {
+      if (e.getCause() instanceof SocketTimeoutException) {
+        snapshotTimeout = snapshotTimeout.multipliedBy(2);
+      }
+      throw e;
+    }
+    snapshotCause = null;
+    snapshotTimeout = config.queryTimeout;
   }
 
   private void reportError(Exception error, boolean isStopping) throws InterruptedException {

@@ -16,24 +16,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces all evidence with some prefixes, in any number of writes, for a snapshot or a TRUNCATE.
  * Guards keep the facts that read them from being VALID until the last write. If the source fails
- * before that, the guards and the LSN stay, so the next session repeats the reload.
+ * before that, the guards and the position stay, so the next session repeats the reload.
  */
 final class PrefixReload {
   private final FactdClient client;
   private final FencedWriter writer;
   private final ByteString guardValue;
-  private final long lsn;
+  private final Position position;
   // By prefix, the last revision before its new rows. A record that is not newer is gone.
   private final Map<String, Long> startRevisions = new HashMap<>();
   private ChangeSet chunk = new ChangeSet();
   private boolean hasOldRecords;
 
-  /** {@code lsn} is the source's position until the reload has finished. */
-  PrefixReload(FactdClient client, FencedWriter writer, String description, long lsn) {
+  /** {@code position} is the source's until the reload has finished. */
+  PrefixReload(FactdClient client, FencedWriter writer, String description, Position position) {
     this.client = client;
     this.writer = writer;
     this.guardValue = ByteString.copyFromUtf8(description);
-    this.lsn = lsn;
+    this.position = position;
   }
 
   /** Starts to replace {@code prefixes}. For one that is included already, it starts again. */
@@ -70,8 +70,8 @@ final class PrefixReload {
     }
   }
 
-  /** Deletes the rows that are gone. One write then has {@code changes} and lifts the guards. */
-  void finishReload(ChangeSet changes, long endLsn) throws InterruptedException {
+  /** Deletes the rows that are gone. Call it after the last row. */
+  void deleteOldRecords() throws InterruptedException {
     flushChunk();
     Collection<String> prefixes = startRevisions.keySet();
     if (hasOldRecords) {
@@ -85,17 +85,23 @@ final class PrefixReload {
       }
       flushChunk();
     }
-    prefixes.forEach(prefix -> changes.setValue(SystemKeys.getGuardKey(prefix), null));
-    writer.startWrite(changes, endLsn, FencedWriter.Mode.IMMEDIATE);
+  }
+
+  /** One write has {@code changes}, and lifts the guards. */
+  void finishReload(ChangeSet changes, Position endPosition) throws InterruptedException {
+    startRevisions
+        .keySet()
+        .forEach(prefix -> changes.setValue(SystemKeys.getGuardKey(prefix), null));
+    writer.startWrite(changes, endPosition, FencedWriter.Mode.IMMEDIATE);
     writer.awaitWrite();
   }
 
   private void sendChunk() throws InterruptedException {
-    writer.startWrite(chunk, lsn, FencedWriter.Mode.RELOAD);
+    writer.startWrite(chunk, position, FencedWriter.Mode.RELOAD);
     chunk = new ChangeSet();
   }
 
-  private void flushChunk() throws InterruptedException {
+  void flushChunk() throws InterruptedException {
     sendChunk();
     writer.awaitWrite();
   }

@@ -22,14 +22,17 @@ final class ReplicationSlot {
   private final Database control;
   private final Database replication;
   private final SourceConfig config;
+  private final int senderPid;
 
-  ReplicationSlot(Database control, Database replication, SourceConfig config) {
+  ReplicationSlot(Database control, Database replication, SourceConfig config) throws SQLException {
     this.control = control;
     this.replication = replication;
     this.config = config;
+    this.senderPid =
+        replication.queryRows("SELECT pg_backend_pid()", row -> row.getInt(1)).getFirst();
   }
 
-  /** Returns what an LSN of this server refers to. A promotion or a restore changes it. */
+  /** Returns what an LSN of this server refers to. A restore of a disk copy keeps it. */
   String readTimeline() throws SQLException {
     return replication
         .queryRows(
@@ -82,10 +85,11 @@ final class ReplicationSlot {
   }
 
   /**
-   * Waits for the running transactions. The exported snapshot stays valid until the next command on
-   * the replication connection.
+   * Waits up to {@code timeout} for the running transactions. The exported snapshot stays valid
+   * until the next command on the replication connection.
    */
-  ReplicationSlotInfo recreateSlot() throws SQLException {
+  ReplicationSlotInfo recreateSlot(Duration timeout) throws SQLException {
+    replication.setTimeout(timeout);
     if (readStatus() != null) {
       replication.getPostgresApi().getReplicationAPI().dropReplicationSlot(config.slot);
     }
@@ -111,23 +115,39 @@ final class ReplicationSlot {
             .withStartPosition(LogSequenceNumber.valueOf(lsn))
             .withSlotOption("proto_version", 1)
             .withSlotOption("publication_names", config.publication)
-            .withStatusInterval(1, TimeUnit.SECONDS)
+            .withSlotOption("messages", true)
+            // The driver also makes it the socket's timeout.
+            .withStatusInterval((int) config.queryTimeout.toSeconds(), TimeUnit.SECONDS)
             // The driver would otherwise confirm positions that factd has not stored.
             .withAutomaticFlush(false)
             .start();
+    // After a timeout within a message, the driver would read the rest of it as the next one.
+    replication.setTimeout(Duration.ZERO);
     // PostgreSQL silently starts at the confirmed LSN if that is later.
-    if (checkIsStreaming().confirmedLsn() > lsn) {
+    Status status = readStatus();
+    if (status == null || status.confirmedLsn() > lsn) {
       throw new RestartException("slot " + config.slot + " was replaced or advanced", true);
     }
+    checkIsStreaming(status.activePid());
     return stream;
   }
 
-  /** The server may have ended the stream without this host noticing. */
-  Status checkIsStreaming() throws SQLException {
-    Status status = readStatus();
-    if (status == null || status.activePid() == 0) {
+  /**
+   * The server may have ended the stream without this host noticing, or the connection that has
+   * read {@code activePid} may lead to another server.
+   */
+  void checkIsStreaming(int activePid) {
+    if (activePid != senderPid) {
       throw new RestartException("the stream of slot " + config.slot + " has ended", false);
     }
-    return status;
+  }
+
+  /** Any thread may call it. */
+  void abortStream() {
+    try {
+      replication.close();
+    } catch (SQLException e) {
+      throw new IllegalStateException("cannot close the replication connection", e);
+    }
   }
 }

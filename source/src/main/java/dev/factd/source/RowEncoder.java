@@ -66,7 +66,7 @@ final class RowEncoder {
     if (text == null) {
       return row.isOmitted(keyColumnCount) ? requirePrevious(previousValue) : null;
     }
-    return switch (table.columns().get(keyColumnCount).baseTypeOid()) {
+    return switch (table.columns().get(keyColumnCount).type().baseOid()) {
       case Oid.BYTEA -> ByteString.fromHex(text.substring("\\x".length()));
       case Oid.BOOL -> ByteString.copyFromUtf8(formatBoolean(text));
       default -> ByteString.copyFromUtf8(text);
@@ -94,7 +94,7 @@ final class RowEncoder {
       json.append("null");
       return;
     }
-    switch (column.baseTypeOid()) {
+    switch (column.type().baseOid()) {
       case Oid.BOOL -> json.append(formatBoolean(text));
       case Oid.JSON, Oid.JSONB -> json.append(text.strip());
       case Oid.INT2, Oid.INT4, Oid.INT8, Oid.NUMERIC, Oid.FLOAT4, Oid.FLOAT8 -> {
@@ -150,8 +150,8 @@ final class RowEncoder {
 
   private void checkSize(String part, String key, int byteCount, int limit) {
     if (byteCount > limit) {
-      throw new SourceException(
-          "the %s of row '%s' of table %s has %s bytes; the limit is %s. Change the row, and start the source once with --snapshot"
+      throw new OversizedRowException(
+          "the %s of row '%s' of table %s has %s bytes; the limit is %s. Change the row, and start the source again"
               .formatted(part, Ascii.truncate(key, 80, "..."), table.name(), byteCount, limit));
     }
   }

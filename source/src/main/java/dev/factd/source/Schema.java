@@ -11,8 +11,8 @@ import java.util.TreeMap;
 /**
  * What the evidence depends on besides the rows. Logical replication reports no change of it.
  *
- * @param definitionHash covers the mappings, the types of their columns, the partitions and the
- *     publication
+ * @param definitionHash covers the mappings, the types of their columns, the keys' constraints, the
+ *     partitions and the publication
  * @param storage by the oid of each relation
  */
 record Schema(String definitionHash, Map<Integer, Storage> storage) {
@@ -25,12 +25,12 @@ record Schema(String definitionHash, Map<Integer, Storage> storage) {
     Hasher hasher = Hashing.sha256().newHasher();
     Map<Integer, Storage> storage = new TreeMap<>();
     for (SourceTable table : tables) {
-      hasher.putBoolean(table.mapping().isJson());
+      hasher.putBoolean(table.mapping().isJson()).putLong(table.keyConstraintOid());
       table.mapping().key().literals().forEach(literal -> addText(hasher, literal));
       for (SourceTable.Column column : table.columns()) {
         addText(hasher, column.name());
-        addText(hasher, column.typeVersion());
-        hasher.putInt(column.number()).putInt(column.typeOid()).putInt(column.typeModifier());
+        addText(hasher, column.type().version());
+        hasher.putInt(column.number()).putInt(column.type().oid()).putInt(column.typeModifier());
       }
       for (SourceTable.Relation relation : table.relations()) {
         addText(hasher.putInt(relation.oid()), relation.membership());
@@ -59,6 +59,13 @@ record Schema(String definitionHash, Map<Integer, Storage> storage) {
                       && (old.fileNumber == entry.getValue().fileNumber
                           || old.columnVersions.equals(entry.getValue().columnVersions));
                 });
+  }
+
+  /** Whether a mapped column of the relation was altered since {@code earlier}, in any way. */
+  boolean hasAlteredColumn(Schema earlier, int relationOid) {
+    Storage old = earlier.storage.get(relationOid);
+    Storage current = storage.get(relationOid);
+    return old == null || current == null || !old.columnVersions.equals(current.columnVersions);
   }
 
   private static void addText(Hasher hasher, String text) {

@@ -24,18 +24,36 @@ final class SnapshotLoader {
   private final SourceConfig config;
   private final FencedWriter writer;
   private final Catalog catalog;
+  private final Heartbeat heartbeat;
 
-  SnapshotLoader(FactdClient client, SourceConfig config, FencedWriter writer, Catalog catalog) {
+  SnapshotLoader(
+      FactdClient client,
+      SourceConfig config,
+      FencedWriter writer,
+      Catalog catalog,
+      Heartbeat heartbeat) {
     this.client = client;
     this.config = config;
     this.writer = writer;
     this.catalog = catalog;
+    this.heartbeat = heartbeat;
   }
 
-  void loadSnapshot(ReplicationSlot slot, String timeline, List<SourceTable> tables)
+  /** {@code timeout} limits each wait for PostgreSQL. */
+  void loadSnapshot(
+      ReplicationSlot slot, String timeline, List<SourceTable> tables, Duration timeout)
       throws SQLException, IOException, InterruptedException {
-    ReplicationSlotInfo created = slot.recreateSlot();
-    try (Database database = Database.connect(config, Duration.ZERO)) {
+    // The evidence is known to be outdated, and PostgreSQL may delay the new slot for any time.
+    PrefixReload reload =
+        new PrefixReload(client, writer, "a snapshot of source " + config.name, Position.NONE);
+    reload.setValue(
+        SystemKeys.getSourceLsnKey(config.name), FencedWriter.encodeLsn(Position.NONE.lsn()));
+    Heartbeat.addDeletes(reload.getChunk(), config.name);
+    reload.addPrefixes(config.listPrefixes());
+    LOGGER.info("Creating slot {}, which waits for all open write transactions", config.slot);
+    long startNanos = System.nanoTime();
+    ReplicationSlotInfo created = slot.recreateSlot(timeout);
+    try (Database database = Database.connect(config, timeout)) {
       database.getConnection().setAutoCommit(false);
       database.getConnection().setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
       String snapshotName = String.valueOf(created.getSnapshotName());
@@ -52,17 +70,16 @@ final class SnapshotLoader {
         throw new RestartException("a table was altered at the start of the snapshot", true);
       }
       writer.setOrigin(timeline, schema);
-      PrefixReload reload =
-          new PrefixReload(
-              client, writer, "a snapshot of source " + config.name, FencedWriter.NO_LSN);
-      reload.setValue(
-          SystemKeys.getSourceLsnKey(config.name), FencedWriter.encodeLsn(FencedWriter.NO_LSN));
-      reload.addPrefixes(config.listPrefixes());
       for (SourceTable table : tables) {
         LOGGER.info("Copied {} rows of {}", copyRows(database, table, reload), table.name());
       }
-      reload.finishReload(new ChangeSet(), created.getConsistentPoint().asLong());
     }
+    reload.deleteOldRecords();
+    // The heartbeat precedes the end of the guards, or the facts that read both would fail once.
+    heartbeat.addLease(reload.getChunk(), startNanos);
+    reload.flushChunk();
+    heartbeat.sendRenewal(writer.getLastRevision()).join();
+    reload.finishReload(new ChangeSet(), new Position(created.getConsistentPoint().asLong(), ""));
   }
 
   private static long copyRows(Database database, SourceTable table, PrefixReload reload)

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.primitives.Ints;
 import dev.factd.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,8 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
+import org.postgresql.PGProperty;
 
 /** The configuration file of a source, which docs/postgres.md describes. */
 public final class SourceConfig {
@@ -40,6 +43,7 @@ public final class SourceConfig {
           "max_hold_ms",
           "tables");
   private static final List<String> TABLE_FIELDS = List.of("table", "key", "value");
+  private static final Duration DEFAULT_QUERY_TIMEOUT = Duration.ofSeconds(30);
   private static final int DEFAULT_HEARTBEAT_TTL_MILLIS = 10_000;
   private static final int MAX_HEARTBEAT_TTL_MILLIS = 86_400_000;
 
@@ -50,6 +54,7 @@ public final class SourceConfig {
 
   final String name;
   final String url;
+  final Duration queryTimeout;
   final @Nullable String user;
   final @Nullable Path passwordFile;
   final String publication;
@@ -66,14 +71,22 @@ public final class SourceConfig {
         "name must have 1 to 50 lowercase letters, digits or '_', got '%s'",
         name);
     url = getRequiredText(root, "url");
-    checkArgument(
-        url.startsWith("jdbc:postgresql:") && Driver.parseURL(url, null) != null,
-        "url must have the form jdbc:postgresql://HOST:PORT/DATABASE");
+    Properties parameters = url.startsWith("jdbc:postgresql:") ? Driver.parseURL(url, null) : null;
+    if (parameters == null) {
+      throw new IllegalArgumentException(
+          "url must have the form jdbc:postgresql://HOST:PORT/DATABASE");
+    }
+    Integer seconds =
+        Ints.tryParse(parameters.getProperty(PGProperty.SOCKET_TIMEOUT.getName(), "0"));
+    if (seconds == null) {
+      throw new IllegalArgumentException("socketTimeout in url must be a number of seconds");
+    }
+    queryTimeout = seconds > 0 ? Duration.ofSeconds(seconds) : DEFAULT_QUERY_TIMEOUT;
     user = getText(root, "user");
     String passwordPath = getText(root, "password_file");
     passwordFile = passwordPath == null ? null : file.resolveSibling(passwordPath);
-    publication = getIdentifier(root, "publication", "factd_" + name);
-    slot = getIdentifier(root, "slot", "factd_" + name);
+    publication = getIdentifier(root, "publication", getDefaultIdentifier());
+    slot = getIdentifier(root, "slot", getDefaultIdentifier());
     heartbeatTtl =
         Duration.ofMillis(
             getInteger(root, "heartbeat_ttl_ms", 1000, MAX_HEARTBEAT_TTL_MILLIS)
@@ -96,6 +109,11 @@ public final class SourceConfig {
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the default name of the publication and the slot. */
+  String getDefaultIdentifier() {
+    return "factd_" + name;
   }
 
   List<String> listPrefixes() {

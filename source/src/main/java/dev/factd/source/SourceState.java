@@ -9,8 +9,10 @@ import java.io.UncheckedIOException;
 /**
  * The source's record in factd that names the instance that may write, and what its LSN refers to.
  *
- * @param generation increases with each instance
+ * @param generation increases with each instance. It is a revision, which a restore of factd does
+ *     not lower.
  * @param timeline the system identifier, timeline and database of the server
+ * @param schema as of the last snapshot
  */
 record SourceState(String instance, long generation, String timeline, Schema schema) {
   private static final JsonMapper MAPPER = new JsonMapper();

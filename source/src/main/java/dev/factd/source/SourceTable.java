@@ -6,6 +6,8 @@ import java.util.List;
  * A mapped table, as the catalog has it.
  *
  * @param name qualified and quoted
+ * @param keyConstraintOid the oldest constraint or index that keeps the keys unique. Without one, a
+ *     delete may have left another row with its key.
  * @param columns parallel to {@link TableMapping#listColumns}
  * @param relations the table itself, or its leaf partitions
  */
@@ -13,34 +15,31 @@ record SourceTable(
     TableMapping mapping,
     String name,
     boolean isPartitioned,
+    long keyConstraintOid,
     List<Column> columns,
     List<Relation> relations) {
-  /**
-   * @param baseTypeOid differs from {@code typeOid} for a domain
-   * @param typeVersion changes with the enum labels and composite attributes within the type
-   */
-  record Column(
-      String name,
-      int number,
-      int typeOid,
-      int baseTypeOid,
-      int typeModifier,
-      String typeVersion) {}
+  record Column(String name, int number, ColumnType type, int typeModifier) {}
 
   /**
    * A table that stores rows.
    *
-   * @param membership identifies its entries in the publication, which a removal would replace
+   * @param membership changes if the table may have been outside the publication for some time
    * @param columnVersions changes with each ALTER of a mapped column
    * @param fileNumber changes when the rows are rewritten or truncated
+   * @param fieldIndexes the indexes of the mapped columns among the published ones
    */
-  record Relation(int oid, String membership, String columnVersions, long fileNumber) {}
+  record Relation(
+      int oid,
+      String membership,
+      String columnVersions,
+      long fileNumber,
+      List<Integer> fieldIndexes) {}
 
   String getPrefix() {
     return mapping.key().getPrefix();
   }
 
-  /** Returns the table as a FROM clause or a publication names it. Inheritance is not followed. */
+  /** Returns the table as a FROM clause or a publication names it. */
   String formatReference() {
     return isPartitioned ? name : "ONLY " + name;
   }

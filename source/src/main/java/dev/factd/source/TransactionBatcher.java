@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.SourceKeys;
 import dev.factd.protocol.SystemKeys;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,20 +19,16 @@ final class TransactionBatcher {
 
   private static final long MAX_TRANSACTION_BYTES = Limits.MAX_STAGED_BYTES - (8 << 20);
 
-  /** Other tables move the LSN all the time, and only a caller that waits for it needs that. */
-  private static final long IDLE_WRITE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
-
   private final FactdClient client;
   private final SourceConfig config;
   private final FencedWriter writer;
   private final Heartbeat heartbeat;
   private final SchemaWatcher schemaWatcher;
+  private final StreamMonitor monitor;
   // The transactions that have committed, through pendingLsn, and are not yet sent.
   private ChangeSet pending = new ChangeSet();
   private long pendingLsn;
-  // The value of the record for which callers wait. It trails the position while DDL is open.
-  private long announcedLsn;
-  private long sentNanos = System.nanoTime();
+  private Position pendingPosition;
   // The open transaction. The reload has its changes of the tables that it has truncated.
   private ChangeSet transaction = new ChangeSet();
   private @Nullable PrefixReload reload;
@@ -42,13 +38,16 @@ final class TransactionBatcher {
       SourceConfig config,
       FencedWriter writer,
       Heartbeat heartbeat,
-      SchemaWatcher schemaWatcher) {
+      SchemaWatcher schemaWatcher,
+      StreamMonitor monitor) {
     this.client = client;
     this.config = config;
     this.writer = writer;
     this.heartbeat = heartbeat;
     this.schemaWatcher = schemaWatcher;
-    this.pendingLsn = writer.getLsn();
+    this.monitor = monitor;
+    this.pendingPosition = writer.getPosition();
+    this.pendingLsn = pendingPosition.lsn();
   }
 
   /** Changes a row of {@code table} in the open transaction. Null deletes it. */
@@ -61,10 +60,10 @@ final class TransactionBatcher {
     transaction.setValue(key, value);
     if (transaction.getChanges().size() > MAX_TRANSACTION_KEY_COUNT
         || transaction.getByteCount() > MAX_TRANSACTION_BYTES) {
-      throw new SourceException(
-          ("a transaction on table %s changes more than %s keys or %s MiB, which one write cannot"
-                  + " hold. None of it was written. Start the source once with --snapshot")
-              .formatted(table.name(), MAX_TRANSACTION_KEY_COUNT, MAX_TRANSACTION_BYTES >> 20));
+      throw new RestartException(
+          "a transaction on table %s changes more than %s keys or %s MiB, which one write cannot hold"
+              .formatted(table.name(), MAX_TRANSACTION_KEY_COUNT, MAX_TRANSACTION_BYTES >> 20),
+          true);
     }
   }
 
@@ -82,16 +81,18 @@ final class TransactionBatcher {
   void truncatePrefixes(List<String> prefixes) throws InterruptedException {
     if (reload == null) {
       sendPending(FencedWriter.Mode.IMMEDIATE);
-      reload = new PrefixReload(client, writer, "a TRUNCATE in source " + config.name, pendingLsn);
+      reload =
+          new PrefixReload(client, writer, "a TRUNCATE in source " + config.name, pendingPosition);
     }
     prefixes.forEach(transaction::removePrefix);
     reload.addPrefixes(prefixes);
   }
 
-  void commitTransaction(long endLsn) throws InterruptedException {
+  void commitTransaction(Position position, long endLsn) throws InterruptedException {
     if (reload != null) {
+      reload.deleteOldRecords();
       schemaWatcher.checkSchema();
-      reload.finishReload(transaction, endLsn);
+      reload.finishReload(transaction, position);
       reload = null;
     } else {
       if (!pending.isEmpty() && !pending.hasCapacityFor(transaction)) {
@@ -100,6 +101,7 @@ final class TransactionBatcher {
       pending.addAll(transaction);
     }
     transaction = new ChangeSet();
+    pendingPosition = position;
     advanceLsn(endLsn);
   }
 
@@ -113,22 +115,27 @@ final class TransactionBatcher {
     if (reload != null || !writer.isIdle()) {
       return;
     }
-    boolean isLsnDue =
-        pendingLsn > announcedLsn && System.nanoTime() - sentNanos >= IDLE_WRITE_INTERVAL_NANOS;
-    if (!pending.isEmpty() || isLsnDue || heartbeat.isDue(pendingLsn)) {
+    var _ = heartbeat.sendRenewal(writer.getLastRevision());
+    if (!pending.isEmpty() || monitor.hasProbeThrough(pendingLsn)) {
       sendPending(pending.isFull() ? FencedWriter.Mode.IMMEDIATE : FencedWriter.Mode.COALESCED);
     }
   }
 
   private void sendPending(FencedWriter.Mode mode) throws InterruptedException {
+    // It precedes the check, which thus sees all DDL that had committed at the time of the probe.
+    StreamMonitor.Probe probe = monitor.removeProbesThrough(pendingLsn);
     if (schemaWatcher.checkSchema()) {
       pending.setValue(SystemKeys.getSourceLsnKey(config.name), FencedWriter.encodeLsn(pendingLsn));
-      announcedLsn = pendingLsn;
     }
     writer.awaitWrite();
-    sentNanos = System.nanoTime();
-    heartbeat.addRenewal(pending, pendingLsn, sentNanos);
-    writer.startWrite(pending, pendingLsn, mode);
+    var _ = heartbeat.sendRenewal(writer.getLastRevision());
+    if (probe != null) {
+      pending.setValue(
+          SourceKeys.getSourceBarrierKey(config.name),
+          ByteString.copyFromUtf8(Long.toString(probe.revision())));
+      heartbeat.addLease(pending, probe.nanos());
+    }
+    writer.startWrite(pending, pendingPosition, mode);
     pending = new ChangeSet();
   }
 }

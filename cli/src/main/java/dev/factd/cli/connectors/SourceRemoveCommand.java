@@ -7,6 +7,7 @@ import dev.factd.cli.common.ExitStatus;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Condition;
+import dev.factd.protocol.SourceKeys;
 import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
@@ -32,7 +33,9 @@ final class SourceRemoveCommand extends ClientCommand {
         List.of(
             stateKey,
             SystemKeys.getSourcePositionKey(source),
+            SourceKeys.getSourceCommitKey(source),
             SystemKeys.getSourceLsnKey(source),
+            SourceKeys.getSourceBarrierKey(source),
             SystemKeys.getSourceErrorKey(source))) {
       request.addChanges(Change.newBuilder().setDeleteEvidence(key));
     }
