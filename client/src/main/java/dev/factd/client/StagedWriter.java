@@ -19,7 +19,10 @@ final class StagedWriter {
   /** The cluster deletes the parts of an abandoned write after this time. */
   private static final int PART_TTL_MILLIS = (int) Duration.ofMinutes(10).toMillis();
 
-  private static final int PARTS_PER_REQUEST = 4;
+  private static final int REQUEST_BYTES = 4 << 20;
+
+  /** Parts are as small as their limit allows: a small heap gives a value of 1 MiB twice that. */
+  private static final int MIN_PART_BYTES = 128 << 10;
 
   private StagedWriter() {}
 
@@ -38,19 +41,46 @@ final class StagedWriter {
                   request.getChangesCount(),
                   bytes.size()));
     }
+    int partBytes = Math.max(MIN_PART_BYTES, (bytes.size() - 1) / Limits.MAX_STAGE_PART_COUNT + 1);
     Stage stage =
         Stage.newBuilder()
             .setId(new SecureRandom().nextLong())
-            .setPartCount((bytes.size() - 1) / Limits.MAX_VALUE_BYTES + 1)
+            .setPartCount((bytes.size() - 1) / partBytes + 1)
             .build();
-    for (int start = 0; start < stage.getPartCount(); start += PARTS_PER_REQUEST) {
+    try {
+      return uploadAndPublish(client, request, stage, bytes, partBytes);
+    } catch (RetryableException e) {
+      if (e.getCode() == ErrorCode.ERROR_CODE_OVERLOADED) {
+        deleteParts(client, stage, e);
+      }
+      throw e;
+    }
+  }
+
+  /** A node deletes the parts only after a refusal that it expects to last. */
+  private static void deleteParts(FactdClient client, Stage stage, RetryableException refusal) {
+    WriteRequest.Builder deletes = WriteRequest.newBuilder().setMaxHoldMs(0);
+    for (int index = 0; index < stage.getPartCount(); index++) {
+      deletes.addChangesBuilder().setDeleteEvidence(SystemKeys.getStageKey(stage.getId(), index));
+    }
+    try {
+      client.write(deletes.build());
+    } catch (FactdException e) {
+      refusal.addSuppressed(e);
+    }
+  }
+
+  private static WriteResponse uploadAndPublish(
+      FactdClient client, WriteRequest request, Stage stage, ByteString bytes, int partBytes) {
+    int partsPerRequest = REQUEST_BYTES / partBytes;
+    for (int start = 0; start < stage.getPartCount(); start += partsPerRequest) {
       // The conditions end the upload of a write that can no longer apply.
       WriteRequest.Builder parts =
           WriteRequest.newBuilder().addAllConditions(request.getConditionsList()).setMaxHoldMs(0);
       for (int index = start;
-          index < Math.min(stage.getPartCount(), start + PARTS_PER_REQUEST);
+          index < Math.min(stage.getPartCount(), start + partsPerRequest);
           index++) {
-        parts.addChanges(createPart(stage, index, bytes));
+        parts.addChanges(createPart(stage, index, bytes, partBytes));
       }
       WriteResponse response = uploadParts(client, parts.build());
       if (response.getOutcome() != WriteOutcome.WRITE_OUTCOME_APPLIED) {
@@ -70,15 +100,13 @@ final class StagedWriter {
     }
   }
 
-  private static Change createPart(Stage stage, int index, ByteString bytes) {
-    int offset = index * Limits.MAX_VALUE_BYTES;
+  private static Change createPart(Stage stage, int index, ByteString bytes, int partBytes) {
+    int offset = index * partBytes;
     return Change.newBuilder()
         .setPut(
             Put.newBuilder()
                 .setKey(SystemKeys.getStageKey(stage.getId(), index))
-                .setValue(
-                    bytes.substring(
-                        offset, Math.min(bytes.size(), offset + Limits.MAX_VALUE_BYTES)))
+                .setValue(bytes.substring(offset, Math.min(bytes.size(), offset + partBytes)))
                 .setTtlMs(PART_TTL_MILLIS))
         .build();
   }

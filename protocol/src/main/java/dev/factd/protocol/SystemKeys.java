@@ -1,5 +1,10 @@
 package dev.factd.protocol;
 
+import java.math.BigInteger;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** The evidence keys that have a meaning to factd. They are written and read like any other. */
 public final class SystemKeys {
   public static final String PREFIX = "factd/";
@@ -22,6 +27,12 @@ public final class SystemKeys {
   /** A source exists if it has a record with this suffix. */
   public static final String SOURCE_STATE_SUFFIX = "/state";
 
+  private static final Pattern STAGE_KEY =
+      Pattern.compile(Pattern.quote(STAGE_PREFIX) + "(0|[1-9][0-9]{0,19})/(0|[1-9][0-9]{0,2})");
+
+  /** The position of a part in a staged write. */
+  public record StagePart(long stageId, int index) {}
+
   private SystemKeys() {}
 
   public static String getGuardKey(String prefix) {
@@ -30,6 +41,19 @@ public final class SystemKeys {
 
   public static String getStageKey(long stageId, int partIndex) {
     return STAGE_PREFIX + Long.toUnsignedString(stageId) + "/" + partIndex;
+  }
+
+  /** The inverse of {@link #getStageKey}. It is empty for any other key. */
+  public static Optional<StagePart> parseStageKey(String key) {
+    Matcher matcher = key.startsWith(STAGE_PREFIX) ? STAGE_KEY.matcher(key) : null;
+    if (matcher == null || !matcher.matches()) {
+      return Optional.empty();
+    }
+    BigInteger stageId = new BigInteger(matcher.group(1));
+    int index = Integer.parseInt(matcher.group(2));
+    return stageId.bitLength() <= Long.SIZE && index < Limits.MAX_STAGE_PART_COUNT
+        ? Optional.of(new StagePart(stageId.longValue(), index))
+        : Optional.empty();
   }
 
   public static String getSourceStateKey(String source) {

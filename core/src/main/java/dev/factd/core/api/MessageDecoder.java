@@ -13,7 +13,7 @@ import java.io.InputStream;
  */
 public final class MessageDecoder<T extends Message> {
   /** Formats 1 and 2 stored unknown fields of requests, which were up to 100 levels deep. */
-  private static final int STORED_RECURSION_LIMIT = 110;
+  public static final int STORED_RECURSION_LIMIT = 110;
 
   private final Parser<T> parser;
 

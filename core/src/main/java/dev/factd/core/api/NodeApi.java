@@ -1,6 +1,7 @@
 package dev.factd.core.api;
 
 import dev.factd.core.wire.PeerMessage;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
@@ -29,6 +30,7 @@ import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.SubscribeRequest;
 import dev.factd.protocol.SubscribeResponse;
+import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.Topology;
 import dev.factd.protocol.TrustDisksRequest;
 import dev.factd.protocol.TrustDisksResponse;
@@ -69,14 +71,20 @@ public interface NodeApi {
   void writeEvidence(
       List<WriteRequest> requests, Cancellation cancellation, Consumer<WriteResponses> sink);
 
-  /** Whether {@code request} has changes, and all are puts and deletes of evidence. */
+  /**
+   * Whether {@code request} has changes, all are puts and deletes of evidence, and it is no step of
+   * a staged write.
+   */
   static boolean isEvidenceWrite(WriteRequest request) {
     for (int index = 0; index < request.getChangesCount(); index++) {
-      if (!request.getChanges(index).hasPut() && !request.getChanges(index).hasDeleteEvidence()) {
+      Change change = request.getChanges(index);
+      if (change.hasPut()
+          ? change.getPut().getKey().startsWith(SystemKeys.STAGE_PREFIX)
+          : !change.hasDeleteEvidence()) {
         return false;
       }
     }
-    return request.getChangesCount() > 0;
+    return request.getChangesCount() > 0 && !request.hasStage();
   }
 
   CompletableFuture<GetResponse> getEvidence(GetRequest request);

@@ -27,6 +27,8 @@ public final class MemoryAdmission {
   private static final long MAX_LOG_BYTES = 32 << 20;
   // A node has about three copies of an unapplied entry, which then take a tenth of its heap.
   private static final int LOG_HEAP_DIVISOR = 32;
+  // The headroom for new data and this part of it again stay below a limit.
+  private static final int CONCURRENT_STEP_DIVISOR = 4;
 
   /**
    * {@code isTemporary} if the step fits unless unreported steps or unconfirmed bytes take the
@@ -115,13 +117,26 @@ public final class MemoryAdmission {
         .anyMatch(headroom -> headroom.byteCount() == 0);
   }
 
+  /**
+   * Whether a step still fits if every other node admits as much at the same time, beside one step
+   * that takes all of the headroom.
+   */
+  public synchronized boolean fitsBesideOtherNodes(MemorySize size) {
+    return nodeCount <= 1
+        || headrooms.getOrDefault(MemoryLevel.NEW_DATA, Map.of()).values().stream()
+            .allMatch(
+                headroom ->
+                    nodeCount * MemoryLevel.selectBytes(size, headroom.limit().getKind())
+                        <= headroom.byteCount() / CONCURRENT_STEP_DIVISOR);
+  }
+
   /** Returns null if the step is admitted. The caller must then call {@link #endStep}. */
   public synchronized @Nullable Refusal tryReserve(MemorySize size, MemoryLevel level) {
     Refusal refusal = null;
     for (Headroom headroom : headrooms.getOrDefault(level, Map.of()).values()) {
       MemoryLimit.Kind kind = headroom.limit().getKind();
       long byteCount = MemoryLevel.selectBytes(size, kind);
-      if (byteCount == 0 && level != MemoryLevel.NEW_DATA) {
+      if (byteCount == 0 && level.compareTo(MemoryLevel.NEW_DATA) > 0) {
         continue;
       }
       // Every other node may have admitted as much as this one.

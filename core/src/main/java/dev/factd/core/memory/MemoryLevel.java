@@ -6,6 +6,8 @@ import java.util.Locale;
 
 /** The share of a memory limit up to which a kind of step is admitted, lowest first. */
 public enum MemoryLevel {
+  /** The parts of staged writes. Those that a client abandons then cause no shortage of heap. */
+  STAGE_PART(75, 70),
   /** New facts and keys, much longer evidence values, and moves that only balance the nodes. */
   NEW_DATA(75, 75),
   /** The outcome of a failed run. Unlike new data, it needs no heap unless it is on the heap. */

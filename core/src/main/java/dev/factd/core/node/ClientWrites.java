@@ -17,6 +17,7 @@ import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
@@ -25,6 +26,7 @@ import dev.factd.protocol.WriteResponses;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -45,6 +47,7 @@ final class ClientWrites {
   private final Admission admission;
   private final DefinitionLimits definitionLimits;
   private final MemoryLimits memoryLimits;
+  private final StageAdmission stages;
   // Identify the writes that come without an id, which this node may have to send again.
   private final long clientId;
   private final AtomicLong lastSequence = new AtomicLong();
@@ -56,6 +59,8 @@ final class ClientWrites {
     this.definitionLimits = new DefinitionLimits(member, calls);
     this.memoryLimits = new MemoryLimits(member.getMemoryAdmission(), member.getEvidence());
     this.clientId = clientId;
+    this.stages =
+        new StageAdmission(member, calls, memoryLimits, this::appendInternalWrite, clientId);
     this.queue = new RequestQueue("writes", WINDOW_COST, member.loop, this::createRequestId);
   }
 
@@ -67,10 +72,24 @@ final class ClientWrites {
     Requests.checkWrite(request);
     LoggedWrite write = FlatChange.encodeWrite(request);
     prefetchRecords(List.of(write));
+    StageAdmission.Submitter submitter =
+        admitted ->
+            precondition
+                .get()
+                .thenCompose(_ -> checkAndQueueWrite(request, admitted, cancellation));
+    if (request.hasStage()) {
+      return stages.submitPublication(
+          write, memoryLimits.measureWrite(request, write), cancellation, submitter);
+    }
+    for (Change change : request.getChangesList()) {
+      Optional<SystemKeys.StagePart> part = SystemKeys.parseStageKey(change.getPut().getKey());
+      if (part.isPresent()) {
+        return stages.submitParts(
+            part.get().stageId(), write, memoryLimits.measureWrite(request, write), submitter);
+      }
+    }
     return memoryLimits.runStep(
-        memoryLimits.reserveWrite(request, write),
-        () ->
-            precondition.get().thenCompose(_ -> checkAndQueueWrite(request, write, cancellation)));
+        memoryLimits.reserveWrite(request, write), () -> submitter.apply(write));
   }
 
   /** See {@link dev.factd.core.api.NodeApi#writeEvidence}. */
@@ -213,10 +232,15 @@ final class ClientWrites {
 
   /** Returns the revision of an empty write, which exceeds that of every acknowledged one. */
   CompletableFuture<Long> createRequestId() {
-    return CompletableFuture.completedFuture(WriteRequest.newBuilder().setMaxHoldMs(0).build())
-        .thenComposeAsync(
-            request -> appendWrite(FlatChange.encodeWrite(request), Cancellation.NONE), member.loop)
+    return appendInternalWrite(WriteRequest.getDefaultInstance())
         .thenApply(WriteResponse::getRevision);
+  }
+
+  /** Logs a write of this node without a hold. It bypasses the queue and the memory limits. */
+  private CompletableFuture<WriteResponse> appendInternalWrite(WriteRequest request) {
+    return CompletableFuture.completedFuture(request.toBuilder().setMaxHoldMs(0).build())
+        .thenComposeAsync(
+            unheld -> appendWrite(FlatChange.encodeWrite(unheld), Cancellation.NONE), member.loop);
   }
 
   /** Returns {@code requestId}, or a new id if it is 0. Completes after a barrier. */

@@ -36,6 +36,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -178,6 +179,10 @@ final class Member implements ShardHost, RootListener {
 
   ClusterLayout getLayout() {
     return layout;
+  }
+
+  Executor getBackgroundExecutor() {
+    return environment.getBackgroundExecutor();
   }
 
   int getMaxFeatureLevel() {

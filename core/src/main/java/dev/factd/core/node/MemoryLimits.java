@@ -7,6 +7,7 @@ import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.memory.MemoryLevel;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.RootRecord;
+import dev.factd.core.root.StagedChangeList;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.LoggedWrite;
@@ -17,8 +18,10 @@ import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Put;
+import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteRequest;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +32,11 @@ final class MemoryLimits {
   // The versions and lengths in a record, and its slots in the hash tables.
   private static final int RECORD_OVERHEAD_BYTES = 16;
   private static final MemorySize SLOT_SIZE = MemorySize.ofOffHeap(64);
+  // While a stage applies: its StagedChangeList, the lists of its hashes, and a queued tombstone.
+  private static final int STAGED_CHANGE_HEAP_BYTES = 64;
 
   /** What a request adds. It is admitted up to the lowest level of its changes. */
-  private static final class Growth {
+  static final class Growth {
     MemorySize size = MemorySize.ZERO;
     @Nullable MemoryLevel level;
 
@@ -64,6 +69,11 @@ final class MemoryLimits {
 
   /** Throws OVERLOADED. The caller must pass the result to {@link MemoryAdmission#endStep}. */
   MemorySize reserveWrite(WriteRequest request, LoggedWrite encoded) {
+    return reserveGrowth(measureWrite(request, encoded));
+  }
+
+  /** Returns what the changes of {@code request} add, apart from those of its stage. */
+  Growth measureWrite(WriteRequest request, LoggedWrite encoded) {
     Growth growth = new Growth();
     for (int index = 0; index < request.getChangesCount(); index++) {
       Change change = request.getChanges(index);
@@ -88,7 +98,18 @@ final class MemoryLimits {
         case DELETE_EVIDENCE, SET_HOLD_POLICY, CHANGE_NOT_SET -> {}
       }
     }
-    return reserveGrowth(growth);
+    return growth;
+  }
+
+  void addStagedChanges(Growth growth, StagedChangeList changes) {
+    growth.add(
+        new MemorySize((long) STAGED_CHANGE_HEAP_BYTES * changes.size(), 0), MemoryLevel.GROWTH);
+    for (int index = 0; index < changes.size(); index++) {
+      Change change = changes.get(index);
+      if (change.hasPut()) {
+        addPut(growth, change.getPut(), changes.getHashes().getLong(index));
+      }
+    }
   }
 
   private static void addDefinition(Growth growth, Definition definition) {
@@ -100,7 +121,11 @@ final class MemoryLimits {
   private void addPut(Growth growth, Put put, long hash) {
     RootRecord row = evidence.getRecord(hash);
     if (row == null || row.isDeleted()) {
-      growth.addRecord(put.getSerializedSize(), MemoryLevel.NEW_DATA);
+      growth.addRecord(
+          put.getSerializedSize(),
+          put.getKey().startsWith(SystemKeys.STAGE_PREFIX)
+              ? MemoryLevel.STAGE_PART
+              : MemoryLevel.NEW_DATA);
       return;
     }
     int keyBytes = row.key().size() + RECORD_OVERHEAD_BYTES;
@@ -118,19 +143,30 @@ final class MemoryLimits {
   }
 
   private MemorySize reserveGrowth(Growth growth) {
+    return reserveGrowth(growth, _ -> {});
+  }
+
+  /**
+   * Like {@link #reserveWrite}. {@code onShortage} gets the message of a refusal that a prompt
+   * retry would get again.
+   */
+  MemorySize reserveGrowth(Growth growth, Consumer<String> onShortage) {
     if (growth.level == null) {
       return MemorySize.ZERO;
     }
     MemoryAdmission.Refusal refusal = admission.tryReserve(growth.size, growth.level);
-    if (refusal != null) {
-      throw new RequestException(
-          ErrorCode.ERROR_CODE_OVERLOADED,
-          refusal.reason()
-              + (refusal.isTemporary()
-                  ? " for the data that is being added"
-                  : "; delete data, add nodes or raise that limit before adding data"));
+    if (refusal == null) {
+      return growth.size;
     }
-    return growth.size;
+    String message =
+        refusal.reason()
+            + (refusal.isTemporary()
+                ? " for the data that is being added"
+                : "; delete data, add nodes or raise that limit before adding data");
+    if (!refusal.isTemporary()) {
+      onShortage.accept(message);
+    }
+    throw new RequestException(ErrorCode.ERROR_CODE_OVERLOADED, message);
   }
 
   /** Releases {@code reservedSize} when the handler has finished. */

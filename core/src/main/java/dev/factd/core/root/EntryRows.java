@@ -21,6 +21,17 @@ final class EntryRows {
   /** The rows of a larger entry have left the cache before their publication. */
   private static final int MAX_CACHED_ROW_COUNT = 2048;
 
+  /** Applies the staged change {@code index} to the row of its key. */
+  interface StagedChangeApplier {
+    void applyChange(int index, PendingRow pending);
+  }
+
+  private record AppliedStage(StagedChangeList changes, StagedChangeApplier applier) {
+    void applyChanges(PendingRow pending) {
+      changes.forEachIndex(pending.hash, index -> applier.applyChange(index, pending));
+    }
+  }
+
   private final EvidenceTable table;
   private final long revision;
   private final int formatVersion;
@@ -28,6 +39,10 @@ final class EntryRows {
   private final Long2ObjectOpenHashMap<PendingRow> rowsByHash;
   private final ArrayList<PendingRow> rows;
   private final LongArrayList group = new LongArrayList();
+  // A key that only stages change is not in rows. Its row is computed from them at each use.
+  private final List<AppliedStage> stages = new ArrayList<>();
+  private final LongList stagedWrittenHashes = new LongArrayList();
+  private final BitSet stagedOverwrittenIndexes = new BitSet();
 
   EntryRows(EvidenceTable table, long revision, RootEntry entry, int expectedCount) {
     this.table = table;
@@ -45,11 +60,40 @@ final class EntryRows {
   PendingRow getRow(long hash) {
     PendingRow pending = rowsByHash.get(hash);
     if (pending == null) {
-      pending = new PendingRow(hash, table);
+      pending = createRow(hash);
       rowsByHash.put(hash, pending);
       rows.add(pending);
     }
     return pending;
+  }
+
+  /** Like {@link #getRow}, but retains no row. The caller must not change the result. */
+  PendingRow readRow(long hash) {
+    PendingRow pending = rowsByHash.get(hash);
+    return pending != null ? pending : createRow(hash);
+  }
+
+  private PendingRow createRow(long hash) {
+    PendingRow pending = new PendingRow(hash, table);
+    for (int index = 0; index < stages.size(); index++) {
+      stages.get(index).applyChanges(pending);
+    }
+    return pending;
+  }
+
+  /** Applies a stage. {@code applier} may get one change repeatedly, for new rows of its key. */
+  void addStage(StagedChangeList changes, StagedChangeApplier applier) {
+    AppliedStage stage = new AppliedStage(changes, applier);
+    rows.forEach(stage::applyChanges);
+    stages.add(stage);
+  }
+
+  /** Call before reading the row of each of {@code hashes} in turn. */
+  void prefetchGroup(LongList hashes, int index) {
+    if (index % PREFETCH_GROUP_SIZE == 0) {
+      table.prefetchRecords(
+          hashes.subList(index, Math.min(hashes.size(), index + PREFETCH_GROUP_SIZE)));
+    }
   }
 
   /** Reads the published rows of {@code changes}. Apart, each would cost its own cache misses. */
@@ -160,12 +204,16 @@ final class EntryRows {
     return published.isDeleted() ? published.valueVersion() : published.deletedRevision();
   }
 
+  /** Call after {@link #publishRows}. */
   void collectOverwrittenIndexes(BitSet output) {
+    output.or(stagedOverwrittenIndexes);
     rows.forEach(pending -> pending.collectOverwrittenIndexes(output));
   }
 
+  /** Call after {@link #publishRows}. */
   long[] collectWrittenHashes() {
-    LongList hashes = new LongArrayList(rows.size());
+    LongList hashes = new LongArrayList(rows.size() + stagedWrittenHashes.size());
+    hashes.addAll(stagedWrittenHashes);
     for (PendingRow pending : rows) {
       if (pending.isWritten) {
         hashes.add(pending.hash);
@@ -191,7 +239,32 @@ final class EntryRows {
         }
       }
     }
+    for (int index = 0; index < stages.size(); index++) {
+      publishStagedRows(stages.get(index).changes(), stages.subList(0, index), changedHashes);
+    }
     return changedHashes.toLongArray();
+  }
+
+  /** The table no longer has the parts, so each becomes garbage once its rows are published. */
+  private void publishStagedRows(
+      StagedChangeList changes, List<AppliedStage> earlierStages, LongList changedHashes) {
+    for (int index = 0; index < changes.size(); index++) {
+      prefetchGroup(changes.getHashes(), index);
+      long hash = changes.getHashes().getLong(index);
+      if (changes.findFirstIndex(hash) == index
+          && !rowsByHash.containsKey(hash)
+          && earlierStages.stream()
+              .allMatch(
+                  stage -> stage.changes().findFirstIndex(hash) == StagedChangeList.NO_INDEX)) {
+        PendingRow pending = createRow(hash);
+        pending.collectOverwrittenIndexes(stagedOverwrittenIndexes);
+        stagedWrittenHashes.add(hash);
+        if (pending.row != null) {
+          publishRow(hash, addChangeTimes(pending, pending.row), changedHashes);
+        }
+      }
+      changes.releaseChangesBefore(index + 1);
+    }
   }
 
   private void publishRow(long hash, RootRecord row, LongList changedHashes) {

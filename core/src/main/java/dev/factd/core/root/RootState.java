@@ -85,8 +85,8 @@ final class RootState {
       applier.applyNextWrite(
           changes.subList(index == 0 ? 0 : endIndexes[index - 1], endIndexes[index]));
     }
-    List<WriteResponse> responses = applier.finishWrites();
-    return new Applied(rows.publishRows(), rows.collectWrittenHashes(), responses);
+    long[] changedHashes = rows.publishRows();
+    return new Applied(changedHashes, rows.collectWrittenHashes(), applier.finishWrites());
   }
 
   /** Like {@link #applyWrites}, but decodes only the writes that {@code puts} cannot publish. */
@@ -101,12 +101,12 @@ final class RootState {
         applier.applyNextWrite(changes);
       }
     }
-    List<WriteResponse> responses = applier.finishWrites();
     long[] plainHashes = puts.publishedHashes.toLongArray();
+    long[] changedHashes = Longs.concat(plainHashes, rows.publishRows());
     return new Applied(
-        Longs.concat(plainHashes, rows.publishRows()),
+        changedHashes,
         Longs.concat(plainHashes, rows.collectWrittenHashes()),
-        responses);
+        applier.finishWrites());
   }
 
   private EntryRows startRevision(long revision, RootEntry entry, int expectedRowCount) {

@@ -7,18 +7,23 @@ import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.HoldPolicy;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.RolloutAction;
+import dev.factd.protocol.Stage;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the outcome of each write of one root entry, in the order of the entry. */
@@ -70,7 +75,7 @@ final class WriteApplier {
         : response.toBuilder().setHeldMs(write.getHeldMs()).build();
   }
 
-  /** Returns the responses of all writes. Call it once, after the last write. */
+  /** Returns the responses of all writes. Call it once, after the rows are published. */
   List<WriteResponse> finishWrites() {
     rows.collectOverwrittenIndexes(overwrittenIndexes);
     overwrittenIndexes.stream()
@@ -94,31 +99,39 @@ final class WriteApplier {
   }
 
   private WriteResponse applyWrite(WriteRequest request, List<FlatChange> ownChanges) {
-    List<FlatChange> expanded =
-        request.hasStage() ? StagedWrites.expandChanges(request, ownChanges, rows) : ownChanges;
-    List<FlatChange> changes = expanded == null ? ownChanges : expanded;
+    StagedChangeList stage =
+        request.hasStage()
+            ? StagedWrites.readChanges(request, key -> getEvidenceRow(key).getLatestRow())
+            : StagedChangeList.EMPTY;
+    StagedChangeList staged = stage == null ? StagedChangeList.EMPTY : stage;
+    // These follow the staged changes.
+    List<FlatChange> changes =
+        request.hasStage() && stage != null
+            ? addPartDeletes(ownChanges, request.getStage())
+            : ownChanges;
     WriteId id = request.getId();
     if (history.isExpired(id)
-        || (entry.getFormatVersion() >= 3 && isPartlyOvertaken(id, changes))) {
+        || (entry.getFormatVersion() >= 3 && isPartlyOvertaken(id, staged, changes))) {
       return createRefusal(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED, 0);
     }
     WriteResponse response = checkConditions(request);
     if (response == null) {
       response =
-          expanded == null
+          stage == null
               ? createRefusal(WriteOutcome.WRITE_OUTCOME_INVALID_STAGE, 0)
-              : checkChanges(changes);
+              : checkStagedKeys(staged);
     }
-    List<Long> keyHashes = Lists.transform(changes, FlatChange::hash);
+    if (response == null) {
+      response = checkChanges(staged, changes);
+    }
+    List<Long> keyHashes = listKeyHashes(staged, changes);
     if (response == null && history.isFenced(request, keyHashes)) {
       return createRefusal(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED, 0);
     }
     history.fenceAbandonedWrites(request, keyHashes, revision);
     if (response == null) {
-      for (int index = 0; index < changes.size(); index++) {
-        applyChange(request, changes.get(index));
-      }
-      long version = findCommonVersion(changes);
+      applyChanges(request, staged, changes);
+      long version = findCommonVersion(staged, changes);
       response =
           version == revision
               ? storedResponse
@@ -128,13 +141,33 @@ final class WriteApplier {
     return response;
   }
 
+  private static List<FlatChange> addPartDeletes(List<FlatChange> ownChanges, Stage stage) {
+    List<FlatChange> changes = new ArrayList<>(ownChanges);
+    StagedWrites.createPartDeletes(stage.getId(), stage.getPartCount())
+        .forEach(delete -> changes.add(FlatChange.of(delete)));
+    return changes;
+  }
+
+  private static List<Long> listKeyHashes(StagedChangeList staged, List<FlatChange> changes) {
+    if (staged.isEmpty()) {
+      return Lists.transform(changes, FlatChange::hash);
+    }
+    LongList hashes = new LongArrayList(staged.size() + changes.size());
+    hashes.addAll(staged.getHashes());
+    changes.forEach(change -> hashes.add(change.hash()));
+    return hashes;
+  }
+
   /** Whether later writes of the client have changed some, but not all, of the write's keys. */
-  private boolean isPartlyOvertaken(WriteId id, List<FlatChange> changes) {
-    return changes.size() > 1
+  private boolean isPartlyOvertaken(WriteId id, StagedChangeList staged, List<FlatChange> changes) {
+    return staged.size() + changes.size() > 1
         && history.mayHaveLaterClaim(id)
-        && changes.stream()
-                .filter(change -> !change.isInvalidation())
-                .map(change -> history.isOvertaken(id, change.hash()))
+        && LongStream.concat(
+                    staged.getHashes().longStream(),
+                    changes.stream()
+                        .filter(change -> !change.isInvalidation())
+                        .mapToLong(FlatChange::hash))
+                .mapToObj(hash -> history.isOvertaken(id, hash))
                 .distinct()
                 .count()
             > 1;
@@ -144,7 +177,7 @@ final class WriteApplier {
   private @Nullable WriteResponse checkConditions(WriteRequest request) {
     for (int index = 0; index < request.getConditionsCount(); index++) {
       Condition condition = request.getConditions(index);
-      RootRecord record = getTestedRow(condition).getLatestRow();
+      RootRecord record = getEvidenceRow(condition.getKey()).getLatestRow();
       // A write reports one version, which is its revision if only some records kept theirs.
       boolean isSatisfied =
           (record == null || record.isDeleted() || !record.key().equals(condition.getKeyBytes()))
@@ -154,20 +187,40 @@ final class WriteApplier {
       if (!isSatisfied) {
         return createRefusal(WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED, index);
       }
-      getTestedRow(condition).testingWriteIndex = responses.size();
+      getEvidenceRow(condition.getKey()).testingWriteIndex = responses.size();
     }
     return null;
   }
 
-  private PendingRow getTestedRow(Condition condition) {
-    return rows.getRow(KeyHash.of(KeyHash.EVIDENCE, condition.getKey()));
+  private PendingRow getEvidenceRow(String key) {
+    return rows.getRow(KeyHash.of(KeyHash.EVIDENCE, key));
   }
 
   /** Returns the refusal, if there is one. */
-  private @Nullable WriteResponse checkChanges(List<FlatChange> changes) {
+  private @Nullable WriteResponse checkStagedKeys(StagedChangeList staged) {
+    for (int index = 0; index < staged.size(); index++) {
+      rows.prefetchGroup(staged.getHashes(), index);
+      long hash = staged.getHashes().getLong(index);
+      int firstIndex = staged.findFirstIndex(hash);
+      RootRecord record = firstIndex == index ? rows.readRow(hash).getLatestRow() : null;
+      if ((record != null || firstIndex < index)
+          && !getStagedKey(staged, index)
+              .equals(record != null ? record.key() : getStagedKey(staged, firstIndex))) {
+        return createRefusal(WriteOutcome.WRITE_OUTCOME_HASH_COLLISION, index);
+      }
+    }
+    return null;
+  }
+
+  private static ByteString getStagedKey(StagedChangeList staged, int index) {
+    return ByteString.copyFromUtf8(ChangeKeys.getKey(staged.get(index)));
+  }
+
+  /** Returns the refusal of one of {@code changes}, if there is one. */
+  private @Nullable WriteResponse checkChanges(StagedChangeList staged, List<FlatChange> changes) {
     int policyCount = holdPolicies.size();
-    for (int index = 0; index < changes.size(); index++) {
-      FlatChange change = changes.get(index);
+    for (int index = staged.size(); index < staged.size() + changes.size(); index++) {
+      FlatChange change = changes.get(index - staged.size());
       if (change.kind() == Change.ChangeCase.SET_HOLD_POLICY
           && change.decodeMessage().getSetHoldPolicy().hasMaxHoldMs()
           && !holdPolicies.containsKey(change.key().toStringUtf8())
@@ -179,6 +232,10 @@ final class WriteApplier {
       ByteString earlierKey =
           (sharedHash == change.hash() ? pending : rows.getRow(sharedHash))
               .replaceCheckedKey(responses.size(), change.key());
+      int stagedIndex = staged.findFirstIndex(change.hash());
+      if (stagedIndex != StagedChangeList.NO_INDEX) {
+        earlierKey = getStagedKey(staged, stagedIndex);
+      }
       RootRecord record = pending.getLatestRow();
       ByteString existingKey = record != null ? record.key() : earlierKey;
       if (existingKey != null && !existingKey.equals(change.key())) {
@@ -195,16 +252,47 @@ final class WriteApplier {
     return null;
   }
 
-  private void applyChange(WriteRequest request, FlatChange change) {
+  private void applyChanges(
+      WriteRequest request, StagedChangeList staged, List<FlatChange> changes) {
     int writeIndex = responses.size();
+    if (!staged.isEmpty()) {
+      BitSet overtakenIndexes = new BitSet();
+      for (int index = 0; index < staged.size(); index++) {
+        overtakenIndexes.set(index, !claimKey(request, staged.getHashes().getLong(index)));
+      }
+      rows.addStage(
+          staged,
+          (index, pending) ->
+              applyChange(
+                  request,
+                  writeIndex,
+                  FlatChange.of(staged.get(index)),
+                  overtakenIndexes.get(index),
+                  pending));
+    }
+    for (int index = 0; index < changes.size(); index++) {
+      FlatChange change = changes.get(index);
+      // An invalidation replaces nothing, so it commutes with an earlier write that it overtakes.
+      boolean isOvertaken = !change.isInvalidation() && !claimKey(request, change.hash());
+      applyChange(request, writeIndex, change, isOvertaken, rows.getRow(change.hash()));
+    }
+  }
+
+  private boolean claimKey(WriteRequest request, long hash) {
+    return history.claimKey(request.getId(), hash, revision, entry.getFormatVersion() < 3);
+  }
+
+  private void applyChange(
+      WriteRequest request,
+      int writeIndex,
+      FlatChange change,
+      boolean isOvertaken,
+      PendingRow pending) {
     boolean isBeforeFormatThree = entry.getFormatVersion() < 3;
-    PendingRow pending = rows.getRow(change.hash());
     pending.isWritten |= hasDependents(change);
     pending.isConditional |=
         request.getKeepsUnchangedVersions() && pending.testingWriteIndex == writeIndex;
-    // An invalidation replaces nothing, so it commutes with an earlier write that it overtakes.
-    if (!change.isInvalidation()
-        && !history.claimKey(request.getId(), change.hash(), revision, isBeforeFormatThree)) {
+    if (isOvertaken) {
       overwrittenIndexes.set(writeIndex);
       return;
     }
@@ -235,15 +323,32 @@ final class WriteApplier {
   }
 
   /** Returns the version that all records that a write has put share, or else the revision. */
-  private long findCommonVersion(List<FlatChange> changes) {
+  private long findCommonVersion(StagedChangeList staged, List<FlatChange> changes) {
     long version = 0;
     for (int index = 0; index < changes.size() && version != revision; index++) {
-      RootRecord row =
-          changes.get(index).isPut() ? rows.getRow(changes.get(index).hash()).row : null;
-      if (row != null) {
-        version = version == 0 || version == row.version() ? row.version() : revision;
+      if (changes.get(index).isPut()) {
+        version = mergeVersion(version, changes.get(index).hash());
+      }
+    }
+    // By the index of a key's first change. Each read of a row repeats all changes of its key.
+    BitSet mergedKeys = new BitSet();
+    for (int index = 0; index < staged.size() && version != revision; index++) {
+      long hash = staged.getHashes().getLong(index);
+      int firstIndex = staged.findFirstIndex(hash);
+      if (!mergedKeys.get(firstIndex) && staged.get(index).hasPut()) {
+        mergedKeys.set(firstIndex);
+        version = mergeVersion(version, hash);
       }
     }
     return version == 0 ? revision : version;
+  }
+
+  /** {@code version} is the common version of the earlier records, or 0 if there are none. */
+  private long mergeVersion(long version, long hash) {
+    RootRecord row = rows.readRow(hash).row;
+    if (row == null) {
+      return version;
+    }
+    return version == 0 || version == row.version() ? row.version() : revision;
   }
 }

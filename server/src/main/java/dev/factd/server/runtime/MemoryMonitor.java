@@ -17,8 +17,10 @@ final class MemoryMonitor {
   private static final long MAX_PAGE_BYTES = 32 << 20;
   private static final int RESERVED_PAGE_COUNT = 5;
 
-  /** Above this share of a limit, garbage might cause a refusal, or keep one from ending. */
-  private static final double COLLECTION_UTILIZATION = 0.7;
+  /** Above these shares of a limit, garbage might cause a refusal, or keep one from ending. */
+  private static final double HEAP_COLLECTION_UTILIZATION = 0.6;
+
+  private static final double DIRECT_COLLECTION_UTILIZATION = 0.7;
 
   private static final long COLLECTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MIN_COLLECTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -89,7 +91,8 @@ final class MemoryMonitor {
     long lowerLimitBytes = Math.min(directLimitBytes, offHeapLimitBytes);
     double directUtilization = (double) (directBytes + BUFFER_RESERVE_BYTES) / lowerLimitBytes;
     requestCollection(
-        Math.max((double) maxHeapBytes / heapLimitBytes, directUtilization),
+        (double) maxHeapBytes / heapLimitBytes > HEAP_COLLECTION_UTILIZATION
+            || directUtilization > DIRECT_COLLECTION_UTILIZATION,
         directBytes - tableSize.offHeapBytes(),
         lowerLimitBytes);
     return List.of(
@@ -122,14 +125,14 @@ final class MemoryMonitor {
    * read it. The collector itself is unaware of that memory.
    */
   private void requestCollection(
-      double utilization, long otherDirectBytes, long offHeapLimitBytes) {
+      boolean isNearLimit, long otherDirectBytes, long offHeapLimitBytes) {
     minOtherDirectBytes = Math.min(minOtherDirectBytes, otherDirectBytes);
     long elapsedNanos = isCollecting ? 0 : System.nanoTime() - collectionNanos;
     boolean hasOffHeapGarbage =
         otherDirectBytes - minOtherDirectBytes
             > Math.max(MIN_GARBAGE_BYTES, offHeapLimitBytes / 64);
     if ((hasOffHeapGarbage && elapsedNanos > MIN_COLLECTION_INTERVAL_NANOS)
-        || (utilization > COLLECTION_UTILIZATION && elapsedNanos > COLLECTION_INTERVAL_NANOS)) {
+        || (isNearLimit && elapsedNanos > COLLECTION_INTERVAL_NANOS)) {
       isCollecting = true;
       minOtherDirectBytes = otherDirectBytes;
       Thread.ofPlatform().daemon().name("request-gc").start(this::collectGarbage);
