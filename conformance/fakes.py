@@ -14,6 +14,7 @@ import grpc
 from factd.v1.cluster_pb2 import NodeInfo, NodeStatus, ShardInfo, Topology
 from factd.v1.evidence_pb2 import (
     EvidenceRecord,
+    GetRequest,
     GetResponse,
     WriteOutcome,
     WriteRequest,
@@ -113,6 +114,7 @@ class FakeNode:
         # If set, the node refuses every read and write, as if it were cut off from its peers.
         self.is_partitioned = False
         self.rejects_token = False
+        self.token_prefix = ""
         # The nodes whose calls this one serves as their relay.
         self.relayed_ids: set[int] = set()
         self.relayed_stream_ids: set[int] = set()
@@ -205,10 +207,12 @@ class FakeNode:
 
     def _get(self, payload: bytes, context: Any) -> GetResponse:
         self._check_partition(context)
-        if b"factd.probe" not in payload:
-            self.read_headers.append(dict(context.invocation_metadata()))
-        # The Java SDK probes with reads, which must stay small.
-        record = EvidenceRecord(version=1, value=b"" if b"factd.probe" in payload else self.value)
+        if not payload:  # The SDKs probe with a read without keys.
+            return GetResponse(revision=self.topology.revision)
+        if not GetRequest.FromString(payload).keys[0].startswith(self.token_prefix):
+            context.abort(grpc.StatusCode.PERMISSION_DENIED, "the key is outside the token's prefix")
+        self.read_headers.append(dict(context.invocation_metadata()))
+        record = EvidenceRecord(version=1, value=self.value)
         return GetResponse(records=[record], revision=self.topology.revision)
 
     def _look_up(self, payload: bytes, context: Any) -> LookupResponse:

@@ -4,6 +4,7 @@ import threading
 import time
 from queue import SimpleQueue
 from typing import cast
+from unittest.mock import MagicMock
 
 import pytest
 from factd._dispatcher import Dispatcher, Task
@@ -13,6 +14,7 @@ from factd.v1.work_pb2 import (
     Lease,
     LeaseBatch,
     Outcome,
+    Promotion,
     ReadResponse,
     Result,
     ResultKind,
@@ -57,6 +59,17 @@ def test_timeout_starts_with_the_run() -> None:
     assert task.has_timed_out(1, time.monotonic() + 2)
     wait_until(lambda: dispatcher.run_timers() == [task] and not stream.requests.empty())
     assert list(stream.requests.get_nowait().starts) == [RunStart(shard=2, term=3, counter=7)]
+
+
+def test_promotion_of_a_running_task_formats_no_lease() -> None:
+    dispatcher, stream, task = take_lease(Lease(counter=7))
+    task.lease = lease = MagicMock(counter=7)
+    lease.__repr__ = format_lease = MagicMock(return_value="lease")
+    promotion = WorkResponse(promotions=[Promotion(shard=2, term=3, counter=7)])
+
+    dispatcher.on_response(cast(Stream, stream), promotion.SerializeToString())
+
+    format_lease.assert_not_called()
 
 
 def test_heartbeat_is_not_queued_behind_another_request(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -3,13 +3,16 @@
 import itertools
 from contextlib import ExitStack, closing
 
+import pytest
 from factd import Client
 from factd._failback import Failback
 from fakes import FakeNode
 from harness import wait_until
 
 
-def test_client_returns_to_its_first_node(stack: ExitStack, node: FakeNode) -> None:
+@pytest.mark.parametrize("token_prefix", ["", "key"])
+def test_client_returns_to_its_first_node(stack: ExitStack, node: FakeNode, token_prefix: str) -> None:
+    node.token_prefix = token_prefix
     second_node = stack.enter_context(closing(FakeNode(1)))
     second_node.value = b"second"
     for member in (node, second_node):

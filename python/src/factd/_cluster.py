@@ -32,7 +32,7 @@ _CONNECT_TIMEOUT_S = 20
 _SLOW_CONNECTION_GRACE_S = 3
 _CLOSE_TIMEOUT_S = 1
 _POLL_INTERVAL_S = 1
-_HEALTH_PROBE = GetRequest(keys=["factd.probe"])
+_HEALTH_PROBE = GetRequest()  # Without a key, every token may send it.
 
 Response = TypeVar("Response", bound=Message)
 

@@ -43,7 +43,7 @@ _LEASE_ENDED = ReadResponse()
 _LeaseId = tuple[int, int, int]
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, repr=False)
 class _Connection:
     """One node's stream, its leases until their outcomes, and its next request."""
 
@@ -55,7 +55,8 @@ class _Connection:
     sent_time: float = 0
 
 
-@dataclass(eq=False, slots=True)
+# A failed deque.remove formats its argument, which would include the inputs of every lease.
+@dataclass(eq=False, repr=False, slots=True)
 class Task:
     """One lease."""
 

@@ -43,6 +43,7 @@ public enum JvmProfile {
   private static List<String> readOptionFile(String name) throws IOException {
     return Resources.readLines(Resources.getResource(JvmProfile.class, name), UTF_8).stream()
         .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+        .map(line -> line.replace("\"", ""))
         .toList();
   }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +46,12 @@ class JavaProcessTest {
     }
   }
 
+  static final class AllocateMain {
+    static void main(String[] arguments) {
+      System.out.println(new long[1 << 28].length);
+    }
+  }
+
   static final class ParentMain {
     static void main(String[] arguments) throws IOException, InterruptedException {
       JavaProcess.builder(SleepMain.class.getName(), Path.of(arguments[0] + ".log"))
@@ -62,6 +69,18 @@ class JavaProcessTest {
       assertThat(process.isAlive()).isFalse();
       assertThat(process.getCpuSeconds()).isPositive();
       assertThat(process.getPeakRssBytes()).isGreaterThan(1 << 20);
+    }
+  }
+
+  @Test
+  void exhaustedHeapEndsTheProcessLikeAKill() throws Exception {
+    try (JavaProcess process =
+        JavaProcess.builder(AllocateMain.class.getName(), directory.resolve("allocate.log"))
+            .addJvmOptions(List.of("-Xmx512m"))
+            .start()) {
+      assertThat(process.waitForExit(TIMEOUT)).isTrue();
+      assertThat(process.getExitCode()).isEqualTo(137);
+      assertThat(process.readLogTail()).contains("OutOfMemoryError");
     }
   }
 

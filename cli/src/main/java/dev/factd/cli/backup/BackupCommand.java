@@ -6,8 +6,11 @@ import dev.factd.cli.common.OutputCommand;
 import dev.factd.cli.common.Text;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
+import dev.factd.client.NodeReport;
 import dev.factd.client.RetryableException;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Topology;
 import dev.factd.raft.storage.SnapshotFile;
 import dev.factd.server.backup.BackupDirectory;
@@ -17,8 +20,9 @@ import dev.factd.server.config.NodeInfoConverter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -41,7 +45,6 @@ import picocli.CommandLine.Parameters;
 public final class BackupCommand {
   @Command(name = "create", description = "Back up a running cluster. Requires the admin token.")
   static final class CreateCommand extends OutputCommand {
-    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
     @Mixin private final ConnectionOptions connection = new ConnectionOptions();
 
@@ -55,7 +58,11 @@ public final class BackupCommand {
           Closeable _ = backup.createEmpty()) {
         BackupSummary summary;
         try {
-          summary = createBackup(client, backup);
+          summary =
+              CaptureRetries.runAttempts(
+                  () -> createBackup(client, backup),
+                  connection.toClientOptions().timeout(),
+                  this::printDiagnostic);
         } catch (IOException | RuntimeException e) {
           backup.deleteCaptures();
           throw e;
@@ -66,25 +73,41 @@ public final class BackupCommand {
       return ExitStatus.OK;
     }
 
-    /** Retries until the pauses between attempts add up to the timeout. */
     private BackupSummary createBackup(FactdClient client, BackupDirectory backup)
         throws IOException, InterruptedException {
       ClientOptions options = connection.toClientOptions();
-      for (long retryCount = options.timeout().dividedBy(RETRY_INTERVAL); ; retryCount--) {
-        Instant creationTime = Instant.now();
-        Topology topology = client.getTopology();
-        try (CaptureDownload download = new CaptureDownload(options, topology)) {
-          download.downloadAll(backup);
-          return backup.completeBackup(
-              topology.getShardsCount(), creationTime, options.token() != null);
-        } catch (RetryableException | BackupDirectory.CaptureConflictException e) {
-          if (retryCount == 0) {
-            throw e;
-          }
-          printDiagnostic("Retrying: " + e.getMessage());
-          Thread.sleep(RETRY_INTERVAL);
+      int rootSourceId = selectRootSource(client.getNodeStatuses());
+      Instant creationTime = Instant.now();
+      Topology topology = client.getTopology();
+      try (CaptureDownload download = new CaptureDownload(options, topology)) {
+        download.downloadAll(backup, rootSourceId);
+        return backup.completeBackup(
+            topology.getShardsCount(), creationTime, options.token() != null);
+      }
+    }
+
+    /** Prefers a ready node, and spares the root leader. */
+    private int selectRootSource(List<NodeReport> reports) {
+      List<NodeStatus> candidates = new ArrayList<>();
+      for (NodeReport report : reports) {
+        NodeStatus status = report.status();
+        if (status != null && status.getIsDiskStalled()) {
+          printDiagnostic(
+              "Node " + report.node().getId() + " has a stalled disk, and is left out.");
+        } else if (status != null) {
+          candidates.add(status);
         }
       }
+      return candidates.stream()
+          .max(
+              Comparator.comparing(NodeStatus::getIsReady)
+                  .thenComparing(status -> !status.getRoot().getIsLeader()))
+          .orElseThrow(
+              () ->
+                  new RetryableException(
+                      ErrorCode.ERROR_CODE_UNAVAILABLE, "no node with a working disk answers"))
+          .getTopology()
+          .getNodeId();
     }
   }
 

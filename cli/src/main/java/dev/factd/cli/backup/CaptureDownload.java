@@ -7,11 +7,13 @@ import dev.factd.protocol.BackupGrpc;
 import dev.factd.protocol.CaptureChunk;
 import dev.factd.protocol.CaptureRequest;
 import dev.factd.protocol.FactdGrpc;
-import dev.factd.protocol.GetTopologyRequest;
+import dev.factd.protocol.GetNodeStatusRequest;
+import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardInfo;
 import dev.factd.protocol.Topology;
 import dev.factd.server.backup.BackupDirectory;
 import io.grpc.Channel;
+import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
@@ -42,9 +44,11 @@ final class CaptureDownload implements AutoCloseable {
    * Captures all groups before it downloads any, so that the captures are close in time. A failed
    * call throws a {@link dev.factd.client.FactdException}.
    */
-  void downloadAll(BackupDirectory backup) throws IOException, InterruptedException {
+  void downloadAll(BackupDirectory backup, int rootSourceId)
+      throws IOException, InterruptedException {
     // An address that does not answer would otherwise separate the captures.
     topology.getShardsList().forEach(info -> channels.getChannel(getSourceId(info)));
+    channels.getChannel(rootSourceId);
     List<Capture> shards = new ArrayList<>();
     for (int shard = 0; shard < topology.getShardsCount(); shard++) {
       int nodeId = getSourceId(topology.getShards(shard));
@@ -54,7 +58,7 @@ final class CaptureDownload implements AutoCloseable {
       shard.waitUntilCaptured();
     }
     // The root group comes last, so that its evidence is at least as new as every fact.
-    Capture root = new Capture(topology.getNodeId(), CaptureRequest.getDefaultInstance());
+    Capture root = new Capture(rootSourceId, CaptureRequest.getDefaultInstance());
     root.waitUntilCaptured();
     for (int shard = 0; shard < shards.size(); shard++) {
       shards.get(shard).download(backup.resolveShardFile(shard));
@@ -102,10 +106,13 @@ final class CaptureDownload implements AutoCloseable {
           try {
             return call.read(SILENCE_SECONDS, TimeUnit.SECONDS);
           } catch (TimeoutException _) {
-            var _ =
+            NodeStatus status =
                 FactdGrpc.newBlockingV2Stub(channel)
                     .withDeadlineAfter(SILENCE_SECONDS, TimeUnit.SECONDS)
-                    .getTopology(GetTopologyRequest.getDefaultInstance());
+                    .getNodeStatus(GetNodeStatusRequest.getDefaultInstance());
+            if (status.getIsDiskStalled()) {
+              throw Status.UNAVAILABLE.withDescription("its disk is stalled").asException();
+            }
           }
         }
       } catch (StatusException e) {

@@ -1,9 +1,12 @@
 package dev.factd.cli.cluster;
 
 import dev.factd.cli.common.ClientCommand;
+import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.client.FactdClient;
+import dev.factd.client.NodeReport;
 import dev.factd.protocol.NodeStatus;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -20,8 +23,20 @@ public final class UpgradeCommand {
   static final class FinalizeCommand extends ClientCommand {
     @Override
     protected int execute(FactdClient client) {
+      List<NodeReport> reports = client.getNodeStatuses();
+      List<Integer> silentIds =
+          reports.stream()
+              .filter(report -> report.status() == null)
+              .map(report -> report.node().getId())
+              .toList();
+      if (!silentIds.isEmpty()) {
+        throw new CommandException(
+            ExitStatus.CONFLICT,
+            "the nodes %s do not answer, so their release is unknown. Start or remove them."
+                .formatted(silentIds));
+      }
       int newestLevel =
-          client.getNodeStatuses().stream()
+          reports.stream()
               .flatMap(report -> Stream.ofNullable(report.status()))
               .mapToInt(NodeStatus::getMaxFeatureLevel)
               .max()

@@ -45,7 +45,7 @@ class CaptureDownloadTest {
 
       try (Closeable _ = backup.createEmpty();
           CaptureDownload download = new CaptureDownload(options, topology.build())) {
-        download.downloadAll(backup);
+        download.downloadAll(backup, 0);
 
         assertThat(backup.completeBackup(2, Instant.now(), false).factCount())
             .isEqualTo(FACT_COUNT);

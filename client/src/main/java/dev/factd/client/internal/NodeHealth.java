@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
  * includes the network, the node's queues, and its distance from the root voters.
  */
 public final class NodeHealth {
-  static final GetRequest PROBE = GetRequest.newBuilder().addKeys("factd.probe").build();
+  static final GetRequest PROBE = GetRequest.getDefaultInstance();
   static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   // The bounds of the silence after which a node with outstanding requests is probed.

@@ -39,7 +39,7 @@ final class InspectionRoutes {
             "GET",
             "/v1/repairs",
             Role.READER,
-            List.of("revision", "wait_ms"),
+            List.of("revision", "wait_ms", "is_continuation"),
             this::waitForRepairs),
         new Route("GET", "/v1/rollouts/", Role.READER, this::getRollout),
         new Route(

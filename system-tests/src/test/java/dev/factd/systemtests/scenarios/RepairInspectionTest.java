@@ -96,6 +96,14 @@ class RepairInspectionTest extends SharedClusterTestBase {
       assertThat(write.at("/repairs/failed_count").asInt()).isEqualTo(20);
       assertThat(callHttp("GET", "/v1/repairs?wait_ms=100000&revision=" + write.get("revision")))
           .isEqualTo(write.get("repairs"));
+      assertThat(
+              callHttp(
+                      "GET",
+                      "/v1/repairs?is_continuation=true&wait_ms=100000&revision="
+                          + write.get("revision"))
+                  .get("is_done"))
+          .isEqualTo(write.get("repairs").get("is_done"))
+          .isNotNull();
       assertThat(runCommand("list --status failed --function rate --summary").output())
           .containsPattern("20 +FAILED +rate .*N/A");
       assertThat(runCommand("explain rate/7").output()).contains("value withdrawn");

@@ -1,0 +1,67 @@
+package dev.factd.systemtests.backup;
+
+import static dev.factd.systemtests.backup.Backups.TIMEOUT;
+import static dev.factd.systemtests.backup.Backups.startCluster;
+import static dev.factd.systemtests.backup.Backups.toBytes;
+import static dev.factd.systemtests.cli.CommandResult.runFactd;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.factd.cli.common.ExitStatus;
+import dev.factd.client.FactdClient;
+import dev.factd.launcher.LocalCluster;
+import dev.factd.launcher.LocalNode;
+import dev.factd.protocol.NodeStatus;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands around an upgrade, beside a node that has failed. */
+class FailedNodeTest {
+  @TempDir private Path directory;
+
+  @Test
+  void finalizeIsRefusedWhileANodeIsDown() throws Exception {
+    try (LocalCluster cluster = startThreeNodes()) {
+      cluster.getNode(2).kill();
+
+      assertThat(
+              runFactd("upgrade", "finalize", "--endpoints=" + cluster.getNode(0).getEndpoint())
+                  .assertStatus(ExitStatus.CONFLICT)
+                  .error())
+          .contains("[2] do not answer");
+    }
+  }
+
+  @Test
+  void rootGroupIsNotCapturedOnANodeWithAStalledDisk() throws Exception {
+    try (LocalCluster cluster = startThreeNodes();
+        FactdClient client = FactdClient.connect(Backups.createOptions(cluster))) {
+      LocalNode node = cluster.getNode(0);
+      node.setSyncDelayMillis(600_000);
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> {
+                client.put("rate", toBytes(System.nanoTime()));
+                return node.fetchStatus().filter(NodeStatus::getIsDiskStalled).isPresent();
+              });
+
+      assertThat(
+              runFactd(
+                      "backup",
+                      "create",
+                      directory.resolve("backup").toString(),
+                      "--timeout=2m",
+                      "--endpoints=" + node.getEndpoint())
+                  .assertStatus(ExitStatus.OK)
+                  .error())
+          .contains("Node 0 has a stalled disk");
+    }
+  }
+
+  private LocalCluster startThreeNodes() throws Exception {
+    return startCluster(
+        LocalCluster.builder(directory).setNodeCount(3).addServerArguments("--shards=1"));
+  }
+}
