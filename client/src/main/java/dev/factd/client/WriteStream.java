@@ -243,7 +243,7 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
                   .formatted(Limits.MAX_HOLD_POLICY_COUNT));
       case WRITE_OUTCOME_OTHER_ROLLOUT_UNFINISHED ->
           createRejection(
-              "function '%s' has an unfinished rollout of another version; complete or abort it first"
+              "function '%s' has an unfinished rollout of another version, or one that has moved more than this percentage; complete or abort it first"
                   .formatted(write.keys.get(response.getFailedIndex())));
       case WRITE_OUTCOME_NO_UNFINISHED_ROLLOUT ->
           createRejection(

@@ -6,12 +6,15 @@ import dev.factd.cli.common.DurationConverter;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.RepairWait;
 import dev.factd.client.FactdClient;
+import dev.factd.protocol.BucketRange;
+import dev.factd.protocol.GetRolloutRequest;
 import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.Rollout;
 import dev.factd.protocol.RolloutChange;
 import dev.factd.protocol.RolloutState;
 import dev.factd.protocol.WaitForRepairsRequest;
+import dev.factd.protocol.WriteResponse;
 import dev.factd.server.http.ProtoJson;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -28,6 +31,13 @@ final class RolloutCommands {
   abstract static class RolloutCommand extends ClientCommand {
     @Parameters(index = "0", paramLabel = "FUNCTION", description = "The name of the function.")
     String function = "";
+
+    WaitForRepairsRequest createWaitRequest(long revision) {
+      WaitForRepairsRequest.Builder request =
+          WaitForRepairsRequest.newBuilder().setRevision(revision);
+      request.addKeysBuilder().setKind(KeyKind.KEY_KIND_FUNCTION).setKey(function);
+      return request.build();
+    }
 
     void printRollout(Rollout rollout) {
       printResult(RolloutFormat.formatRollout(rollout), () -> ProtoJson.toObject(rollout));
@@ -47,8 +57,12 @@ final class RolloutCommands {
         description = "How long to wait. The rollout goes on afterwards. Default: 1h.")
     private Duration timeout = Duration.ofHours(1);
 
-    /** A wait succeeds only for {@code version}, or with 0, for that of the present rollout. */
-    int followRollout(FactdClient client, int version) {
+    /**
+     * A wait succeeds only for {@code version}, or with 0, for that of the present rollout.
+     *
+     * @param revision that of the command's own write, or 0
+     */
+    int followRollout(FactdClient client, int version, long revision) {
       Rollout rollout = client.getRollout(function);
       int expectedVersion = version == 0 ? rollout.getToVersion() : version;
       long startNanos = System.nanoTime();
@@ -68,9 +82,31 @@ final class RolloutCommands {
       boolean isAtTarget =
           rollout.getState() == RolloutState.ROLLOUT_STATE_COMPLETE
               || rollout.getState() == RolloutState.ROLLOUT_STATE_AT_TARGET;
-      return !isWaiting || (isAtTarget && rollout.getToVersion() == expectedVersion)
+      if (!isWaiting) {
+        return ExitStatus.OK;
+      }
+      if (!isAtTarget || rollout.getToVersion() != expectedVersion) {
+        return ExitStatus.NOT_VALID;
+      }
+      // Only a rollout that set-version has completed has a detail. It has awaited no repair.
+      return rollout.getDetail().isEmpty()
           ? ExitStatus.OK
-          : ExitStatus.NOT_VALID;
+          : waitForDeployment(client, revision, timeout.minusNanos(System.nanoTime() - startNanos));
+    }
+
+    private int waitForDeployment(FactdClient client, long revision, Duration remaining) {
+      GetRolloutRequest.Builder request =
+          GetRolloutRequest.newBuilder().setFunction(function).setIncludeRanges(true);
+      long lastRevision =
+          client.getRollout(request.build()).getRangesList().stream()
+              .mapToLong(BucketRange::getRevision)
+              .reduce(revision, Math::max);
+      if (lastRevision == 0) {
+        return ExitStatus.OK;
+      }
+      RepairProgress progress = client.waitForRepairs(createWaitRequest(lastRevision), remaining);
+      printDiagnostic(RepairWait.formatResult(progress));
+      return RepairWait.getExitStatus(progress);
     }
   }
 
@@ -84,13 +120,14 @@ final class RolloutCommands {
     @Option(
         names = "--percent",
         paramLabel = "N",
-        description = "Move only this share of the facts, in steps of 0.1. Default: 100.")
+        description =
+            "Move only this share of the facts, in steps of 0.1, and no less than has moved. Default: 100.")
     private double percent = 100;
 
     @Option(
         names = "--max-failed",
         paramLabel = "COUNT",
-        description = "Pause when more facts than this newly fail. Default: 0.")
+        description = "Pause when more facts and dependents than this newly fail. Default: 0.")
     private long maxFailedCount;
 
     @Option(names = "--force", description = "Start although no connected worker has the version.")
@@ -105,15 +142,16 @@ final class RolloutCommands {
         throw CommandException.createInvalidInput(
             "--max-failed must not be negative, but is " + maxFailedCount);
       }
-      client.changeRollout(
-          RolloutChange.newBuilder()
-              .setFunction(function)
-              .setVersion(version)
-              .setPercent(percent)
-              .setMaxFailedCount(maxFailedCount)
-              .setRequireWorker(!isForced)
-              .build());
-      return followRollout(client, version);
+      WriteResponse response =
+          client.changeRollout(
+              RolloutChange.newBuilder()
+                  .setFunction(function)
+                  .setVersion(version)
+                  .setPercent(percent)
+                  .setMaxFailedCount(maxFailedCount)
+                  .setRequireWorker(!isForced)
+                  .build());
+      return followRollout(client, version, response.getRevision());
     }
   }
 
@@ -121,7 +159,7 @@ final class RolloutCommands {
   static final class StatusCommand extends WaitingCommand {
     @Override
     protected int execute(FactdClient client) {
-      return followRollout(client, 0);
+      return followRollout(client, 0, 0);
     }
   }
 
@@ -141,8 +179,7 @@ final class RolloutCommands {
   static final class ResumeCommand extends WaitingCommand {
     @Override
     protected int execute(FactdClient client) {
-      client.resumeRollout(function);
-      return followRollout(client, 0);
+      return followRollout(client, 0, client.resumeRollout(function).getRevision());
     }
   }
 
@@ -157,15 +194,13 @@ final class RolloutCommands {
 
     @Override
     protected int execute(FactdClient client) {
-      WaitForRepairsRequest.Builder request =
-          WaitForRepairsRequest.newBuilder()
-              .setRevision(client.abortRollout(function).getRevision());
-      request.addKeysBuilder().setKind(KeyKind.KEY_KIND_FUNCTION).setKey(function);
+      WaitForRepairsRequest request =
+          createWaitRequest(client.abortRollout(function).getRevision());
       printRollout(client.getRollout(function));
       if (!isWaiting) {
         return ExitStatus.OK;
       }
-      RepairProgress progress = wait.waitForWrite(client, request.build(), this::printDiagnostic);
+      RepairProgress progress = wait.waitForWrite(client, request, this::printDiagnostic);
       printResult(RepairWait.formatResult(progress), () -> ProtoJson.toObject(progress));
       return RepairWait.getExitStatus(progress);
     }

@@ -39,11 +39,15 @@ public final class FactStore {
     void onSegmentChange(long segmentId, Closure segment, int delta);
   }
 
+  /** In a snapshot's entry ordinal: the {@link MoveTotals} follow. Since feature level 1. */
+  private static final long MOVES_FLAG = 1L << 62;
+
   private final EvidenceTable evidence;
   private final RecordTable facts;
   private final SegmentStore segments;
   private final Outbox outbox;
   private final FirstCommitSizes firstCommitSizes = new FirstCommitSizes();
+  private final MoveTotals moves = new MoveTotals();
   final ReadBatch appliedReads = new ReadBatch(ReadBatch.CAPACITY);
   private final RecordBuffer previousBuffer = new RecordBuffer();
   private final RecordBuffer nextBuffer = new RecordBuffer();
@@ -81,6 +85,11 @@ public final class FactStore {
 
   public Outbox getOutbox() {
     return outbox;
+  }
+
+  /** Runs on the shard loop. */
+  public MoveTotals getMoves() {
+    return moves;
   }
 
   public Dictionary getDictionary() {
@@ -399,7 +408,10 @@ public final class FactStore {
   }
 
   private StateMachine.Snapshot captureSnapshot(Outbox outboxSnapshot) {
-    long[] positions = {sweptRevision, entryTerm, entryOrdinal};
+    byte[] encodedMoves = moves.encode();
+    long[] positions = {
+      sweptRevision, entryTerm, entryOrdinal | (moves.isEmpty() ? 0 : MOVES_FLAG)
+    };
     Dictionary dictionarySnapshot = dictionary;
     RecordTable.Snapshot factSnapshot = facts.captureSnapshot();
     RecordTable.Snapshot segmentSnapshot = segments.table.captureSnapshot();
@@ -411,6 +423,10 @@ public final class FactStore {
         output.writeInt(segmentSnapshot.getRecordCount());
         for (long position : positions) {
           output.writeLong(position);
+        }
+        if (encodedMoves.length > 0) {
+          output.writeInt(encodedMoves.length);
+          output.write(encodedMoves);
         }
         dictionarySnapshot.writeTo(output);
         segmentSnapshot.writeTo(output);
@@ -437,7 +453,11 @@ public final class FactStore {
     FactStore store = new FactStore(evidence, noticeLog, input.readInt(), input.readInt());
     store.sweptRevision = input.readLong();
     store.entryTerm = input.readLong();
-    store.entryOrdinal = input.readLong();
+    long flaggedOrdinal = input.readLong();
+    store.entryOrdinal = flaggedOrdinal & ~MOVES_FLAG;
+    if ((flaggedOrdinal & MOVES_FLAG) != 0) {
+      store.moves.addEncoding(input.readNBytes(input.readInt()));
+    }
     store.dictionary = Dictionary.readFrom(input);
     RecordTable.readRecords(input, store::addSegment);
     RecordTable.readRecords(

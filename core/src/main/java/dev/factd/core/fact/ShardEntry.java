@@ -41,6 +41,9 @@ public final class ShardEntry {
   private static final int PUT_RECOMMIT = 42;
   private static final int REPAIRED_REVISION = 50;
 
+  // Since feature level 1.
+  private static final int ADD_MOVES = 60;
+
   private final ByteWriter writer = new ByteWriter();
 
   public void begin(long term, long ordinal) {
@@ -148,6 +151,10 @@ public final class ShardEntry {
     writer.writeVarint(REPAIRED_REVISION).writeVarint(revision);
   }
 
+  public void addMoves(MoveTotals moves) {
+    writer.writeVarint(ADD_MOVES).writeBytes(moves.encode());
+  }
+
   public void setSplitState(SplitState state) {
     writer.writeVarint(SET_SPLIT_STATE).writeBytes(state.encode());
   }
@@ -219,6 +226,7 @@ public final class ShardEntry {
         case UNSUBSCRIBE -> outbox.unsubscribe(readText(reader), reader.readVarint());
         case ADVANCE_CURSOR -> outbox.advanceCursor(readText(reader), reader.readVarint());
         case REPAIRED_REVISION -> store.recordRepairedRevision(reader.readVarint());
+        case ADD_MOVES -> store.getMoves().addEncoding(reader.readBytes());
         case SWEEP -> store.recordSweep(reader.readVarint());
         case SET_SPLIT_STATE -> outbox.setSplitState(SplitState.decode(reader.readBytes()));
         case REPLACE_SUBSCRIPTIONS -> outbox.replaceSubscriptions(reader.readBytes());

@@ -3,6 +3,7 @@ package dev.factd.core.log;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
+import dev.factd.core.fact.MoveTotals;
 import dev.factd.core.fact.RecordBuffer;
 import dev.factd.core.fact.RecordView;
 import dev.factd.core.fact.ShardEntry;
@@ -66,6 +67,7 @@ public final class LeaderLog {
   private final CoalescedTask awaitedFlushTimer;
   private final ShardEntry entry = new ShardEntry();
   private final NoticeBatcher notices;
+  private final MoveTotals openMoves = new MoveTotals();
   private final PendingWrites pendingWrites;
   private final LogReservation reservation;
   private final ArrayDeque<Batch> batchesInFlight = new ArrayDeque<>();
@@ -149,6 +151,11 @@ public final class LeaderLog {
 
   public NoticeBatcher getNotices() {
     return notices;
+  }
+
+  /** Counts a commit that was just written, in the same entry. */
+  public void addMove(long functionHash, MoveTotals.Counts counts) {
+    openMoves.addCounts(functionHash, counts);
   }
 
   /** Returns the version that the next notice will have. Entries apply in order or not at all. */
@@ -248,6 +255,10 @@ public final class LeaderLog {
       return;
     }
     notices.drainTo(entry);
+    if (!openMoves.isEmpty()) {
+      entry.addMoves(openMoves);
+      openMoves.clear();
+    }
     entry.markUnconfirmed(notices.getNextVersion() - 1 - store.getOutbox().getLastVersion());
     byte[] payload = entry.takeBytes();
     pacer.recordFlush(loop.getNanoTime());

@@ -250,8 +250,7 @@ final class ResultValidator {
     }
     MoveCounter moves = task.function.findMoveCounter(term.evidence());
     if (moves != null) {
-      moves.recordCommit(
-          stored.toRecord(), result.getValue(), task.function.getHash(), term.evidence());
+      moves.recordCommit(stored.toRecord(), result.getValue(), task.function.getHash(), term);
     }
     leases.endLease(lease, null);
     tasks.remove(task);

@@ -43,10 +43,13 @@ record RolloutReporter(
             .setCommitCount(term.log().getNextVersion())
             .setFactCount(term.store().getTable().getSize())
             .setStarvedCount(starvedTasks.getCount());
-    progress.getMovesBuilder().setTerm(term.number());
+    if (query.getStartRevision() != 0) {
+      FunctionState old = functions.getFunction(query.getFunction(), deployment.getBaseVersion());
+      progress.setLacksOldWorker(old.getStaleCount() > 0 && old.getWorkerCount() == 0);
+    }
     MoveCounter moves = next.findMoveCounter(term.evidence());
     if (moves != null) {
-      moves.fillProgress(progress);
+      moves.fillProgress(progress, functionHash, term);
     }
     return progress.build();
   }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * function's row. Runs on the node loop.
  */
 public final class RolloutDriver {
+  private static final int EFFECTS_FEATURE_LEVEL = 1;
   private static final long POLL_NANOS_PER_SHARD = TimeUnit.MICROSECONDS.toNanos(100);
   private static final long MAX_RUNNING_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -37,6 +38,7 @@ public final class RolloutDriver {
   private static final class Run {
     RolloutPacer pacer;
     boolean isPolling;
+    boolean requestsEffects;
     long nextPollNanos;
     long loggedNanos;
 
@@ -96,6 +98,14 @@ public final class RolloutDriver {
     run.polledRevision = row.writtenRevision();
     RolloutQuery.Builder query =
         RolloutQuery.newBuilder().setFunction(function).setMovedRevision(row.version());
+    run.requestsEffects = root.getLayout().getFeatureLevel() >= EFFECTS_FEATURE_LEVEL;
+    if (run.requestsEffects) {
+      RolloutRow rollout = FunctionRows.getRollout(row);
+      query
+          .setStartRevision(rollout.getStatus().getStartRevision())
+          .putAllAcceptedVersions(rollout.getAcceptedVersionsMap())
+          .setIsAtTarget(RolloutPacer.countRemainingBuckets(rollout) <= 0);
+    }
     var _ =
         shardCaller
             .apply(ShardRequest.newBuilder().setRolloutQuery(query).build())
@@ -121,6 +131,9 @@ public final class RolloutDriver {
     if (replies != null) {
       RolloutProgress progress =
           RolloutCounts.addReports(next, replies.stream().map(ShardReply::getRollout).toList());
+      if (run.requestsEffects && !progress.hasEffects()) {
+        progress = progress.toBuilder().setIsSearching(true).build();
+      }
       if (isRunning) {
         run.pacer.advanceRollout(next, progress, now);
       }
@@ -142,6 +155,7 @@ public final class RolloutDriver {
     if (next.getMovedBucketCount() == stored.getMovedBucketCount()
         && next.getStatus().getState() == stored.getStatus().getState()
         && next.hasAcceptedFailedCount() == stored.hasAcceptedFailedCount()
+        && next.getAcceptedVersionsCount() == stored.getAcceptedVersionsCount()
         && (now - run.loggedNanos < UPDATE_INTERVAL_NANOS || next.equals(stored))) {
       return;
     }

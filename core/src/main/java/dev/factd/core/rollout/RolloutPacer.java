@@ -7,10 +7,13 @@ import static dev.factd.protocol.RolloutState.ROLLOUT_STATE_RUNNING;
 
 import dev.factd.core.root.FunctionRows;
 import dev.factd.core.table.FunctionBuckets;
+import dev.factd.core.wire.RolloutEffects;
 import dev.factd.core.wire.RolloutProgress;
 import dev.factd.core.wire.RolloutRow;
+import dev.factd.core.wire.RolloutRowOrBuilder;
 import dev.factd.protocol.Rollout;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Decides when a rollout moves further buckets, pauses or ends. It keeps just enough facts stale to
@@ -25,6 +28,9 @@ final class RolloutPacer {
 
   /** No step follows while the facts of this many buckets are stale, even if workers are idle. */
   private static final int MAX_STALE_BUCKET_COUNT = 4;
+
+  /** No step follows while the shards have yet to count the effects of this many buckets. */
+  private static final int MAX_UNCHECKED_BUCKET_COUNT = 2 * MAX_STEP_BUCKET_COUNT;
 
   /** A step whose repairs took this much longer than the cluster's reaction was too large. */
   private static final long LONG_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
@@ -86,23 +92,33 @@ final class RolloutPacer {
     }
     boolean isFirstReport = reactionNanos < 0;
     reactionNanos = isFirstReport ? now - stepNanos : reactionNanos;
-    long failedCount = progress.getNewFailedCount() + progress.getOldFailedCount();
-    if (!rollout.hasAcceptedFailedCount()) {
-      rollout.setAcceptedFailedCount(failedCount);
-    }
-    long newFailureCount =
-        Math.min(progress.getNewFailedCount(), failedCount - rollout.getAcceptedFailedCount());
-    if (newFailureCount > status.getMaxFailedCount()) {
-      String reason = newFailureCount + " facts fail with version " + status.getToVersion();
+    RolloutEffects effects = progress.getEffects();
+    long movedFailureCount = countMovedFailures(rollout, progress);
+    long failureCount = movedFailureCount + effects.getFailedDependentCount();
+    if (failureCount > status.getMaxFailedCount()) {
+      String reason =
+          describeFailures(movedFailureCount, effects.getFailedDependentCount())
+              + " fail with version "
+              + status.getToVersion();
       waitOrPause(status, reason, now - failureFreeNanos >= FAILURE_TIMEOUT_NANOS);
       return;
     }
     failureFreeNanos = now;
-    int remainingCount =
-        FunctionRows.countBuckets(status.getTargetPercent()) - rollout.getMovedBucketCount();
+    int remainingCount = countRemainingBuckets(rollout);
+    // Without a worker of the old version, only further moves unblock the readers of its facts.
+    boolean isBlocked =
+        (effects.getBlockedCount() > 0
+                || failureCount + effects.getBlockedDependentCount() > status.getMaxFailedCount())
+            && !(progress.getLacksOldWorker() && remainingCount > 0);
     if (progress.getLacksWorker() && (remainingCount > 0 || status.getStaleCount() > 0)) {
       String reason = "no worker has version " + status.getToVersion();
       waitOrPause(status, reason, now - workerSeenNanos >= WORKER_TIMEOUT_NANOS);
+    } else if (isBlocked) {
+      status.setDetail(describeBlockedRepairs(effects));
+    } else if (progress.hasEffects()
+        && rollout.getMovedBucketCount() - effects.getCheckedBucketCount()
+            > (remainingCount > 0 ? MAX_UNCHECKED_BUCKET_COUNT : 0)) {
+      status.setDetail("a shard is counting the repairs");
     } else if (remainingCount <= 0) {
       finishIfRepaired(rollout, progress, now);
     } else {
@@ -118,19 +134,58 @@ final class RolloutPacer {
     }
   }
 
+  static int countRemainingBuckets(RolloutRowOrBuilder rollout) {
+    return FunctionRows.countBuckets(rollout.getStatus().getTargetPercent())
+        - rollout.getMovedBucketCount();
+  }
+
+  /**
+   * Returns the moved facts that newly fail, or newly need an undefined fact. A fact without a
+   * value has no withdrawal that dates its failure, so for such facts only a rise of the total
+   * counts.
+   */
+  private static long countMovedFailures(RolloutRow.Builder rollout, RolloutProgress progress) {
+    RolloutEffects effects = progress.getEffects();
+    long movedCount = progress.getNewFailedCount() + effects.getUndefinedInputCount();
+    long totalCount = movedCount + progress.getOldFailedCount();
+    if (!rollout.hasAcceptedFailedCount()) {
+      rollout.setAcceptedFailedCount(totalCount);
+    }
+    return Math.max(
+        effects.getFailedCount(),
+        Math.min(movedCount, totalCount - rollout.getAcceptedFailedCount()));
+  }
+
+  private static String describeFailures(long movedCount, long dependentCount) {
+    if (dependentCount == 0) {
+      return movedCount + " facts";
+    }
+    return (movedCount == 0 ? "" : movedCount + " facts and ") + dependentCount + " dependents";
+  }
+
+  private static String describeBlockedRepairs(RolloutEffects effects) {
+    return "it waits for "
+        + (effects.getBlockedCount() + effects.getBlockedDependentCount())
+        + " blocked repairs: "
+        + effects.getBlockedStatesList().stream()
+            .sorted()
+            .map(state -> state.name().replace("REPAIR_STATE_", ""))
+            .collect(Collectors.joining(", "));
+  }
+
   private static void waitOrPause(Rollout.Builder status, String reason, boolean isOverdue) {
     status.setDetail(reason).setState(isOverdue ? ROLLOUT_STATE_PAUSED : ROLLOUT_STATE_RUNNING);
   }
 
   private void finishIfRepaired(RolloutRow.Builder rollout, RolloutProgress progress, long now) {
     Rollout.Builder status = rollout.getStatusBuilder();
-    if (!isDrained(progress, now)) {
+    if (progress.hasEffects() ? countUnrepairedFacts(progress) > 0 : !isDrained(progress, now)) {
       status.setDetail(describeRepairs(progress));
     } else if (rollout.getMovedBucketCount() < FunctionBuckets.COUNT) {
       status.setState(ROLLOUT_STATE_AT_TARGET).clearDetail();
     } else {
       status.setState(ROLLOUT_STATE_COMPLETE).clearDetail();
-      rollout.clearCountedMoves();
+      rollout.clearCountedMoves().clearAcceptedVersions();
     }
   }
 
@@ -153,7 +208,11 @@ final class RolloutPacer {
       status.setDetail("it waits for " + progress.getStarvedCount() + " starved repairs");
       return 0;
     }
-    long staleCount = Math.min(progress.getActiveCount(), status.getStaleCount());
+    // A fact that was stale before its move is not among the active repairs of the rollout.
+    long staleCount =
+        Math.min(
+            Math.max(progress.getActiveCount(), progress.getEffects().getRunningCount()),
+            status.getStaleCount());
     if (staleCount * rollout.getMovedBucketCount()
         > status.getMovedCount() * MAX_STALE_BUCKET_COUNT) {
       status.setDetail(describeRepairs(progress));
@@ -193,7 +252,14 @@ final class RolloutPacer {
   }
 
   private static String describeRepairs(RolloutProgress progress) {
-    return "it waits for " + progress.getActiveCount() + " repairs";
+    return "it waits for "
+        + Math.max(progress.getActiveCount(), countUnrepairedFacts(progress))
+        + " repairs";
+  }
+
+  private static long countUnrepairedFacts(RolloutProgress progress) {
+    return progress.getEffects().getRunningCount()
+        + progress.getEffects().getRunningDependentCount();
   }
 
   /** The sum of the shards' counters may decrease at an election. */

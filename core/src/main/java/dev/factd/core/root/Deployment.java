@@ -22,6 +22,7 @@ public final class Deployment {
   private final int nextVersion;
   private final int movedBucketCount;
   private final long rolloutRevision;
+  private final boolean tracksEffects;
 
   private Deployment(String function, long revision, FunctionRow row) {
     this.function = function;
@@ -34,6 +35,7 @@ public final class Deployment {
     nextVersion = isMoving ? rollout.getToVersion() : baseVersion;
     movedBucketCount = isMoving ? row.getRollout().getMovedBucketCount() : 0;
     rolloutRevision = isMoving ? rollout.getStartRevision() : 0;
+    tracksEffects = isMoving && row.getRollout().getTracksEffects();
   }
 
   static Deployment decodeRow(@Nullable RootRecord row) {
@@ -72,6 +74,16 @@ public final class Deployment {
   /** Returns the version of an unfinished rollout, or else {@link #getBaseVersion}. */
   public int getNextVersion() {
     return nextVersion;
+  }
+
+  /** Returns the number of buckets that an unfinished rollout has moved, or 0. */
+  public int getMovedBucketCount() {
+    return movedBucketCount;
+  }
+
+  /** Whether an unfinished rollout has {@code RolloutRow.tracks_effects}. */
+  public boolean tracksEffects() {
+    return tracksEffects;
   }
 
   /** Returns the start revision of an unfinished rollout, or 0. */

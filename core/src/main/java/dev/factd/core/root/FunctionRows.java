@@ -66,11 +66,16 @@ public final class FunctionRows {
 
   /** Returns APPLIED, or the reason to refuse {@code change}. */
   static WriteOutcome checkChange(@Nullable RootRecord row, RolloutChange change) {
-    Rollout rollout = getRollout(row).getStatus();
+    RolloutRow stored = getRollout(row);
+    Rollout rollout = stored.getStatus();
     boolean isUnfinished = Deployment.isUnfinished(rollout.getState());
     boolean hasVersion = change.getVersion() == 0 || change.getVersion() == rollout.getToVersion();
     if (change.getAction() == RolloutAction.ROLLOUT_ACTION_START) {
-      return isUnfinished && !hasVersion
+      boolean isPastTarget =
+          stored.getTracksEffects()
+              && change.hasPercent()
+              && stored.getMovedBucketCount() > countBuckets(change.getPercent());
+      return isUnfinished && (!hasVersion || isPastTarget)
           ? WriteOutcome.WRITE_OUTCOME_OTHER_ROLLOUT_UNFINISHED
           : WriteOutcome.WRITE_OUTCOME_APPLIED;
     }
@@ -125,7 +130,7 @@ public final class FunctionRows {
     switch (change.getAction()) {
       case ROLLOUT_ACTION_START -> startRollout(change);
       case ROLLOUT_ACTION_PAUSE -> setState(ROLLOUT_STATE_PAUSED, "paused on request");
-      case ROLLOUT_ACTION_RESUME -> resumeRollout();
+      case ROLLOUT_ACTION_RESUME -> resumeRollout(true);
       case ROLLOUT_ACTION_ABORT -> {
         if (deployment.getRolloutRevision() != 0) {
           setState(ROLLOUT_STATE_ABORTED, "aborted on request");
@@ -164,15 +169,15 @@ public final class FunctionRows {
           .setTargetPercent(100)
           .setMovedPercent(100);
     } else {
-      resumeRollout()
+      resumeRollout(!previous.getRollout().getTracksEffects())
           .setTargetPercent(change.hasPercent() ? change.getPercent() : 100)
           .setMaxFailedCount(change.getMaxFailedCount());
     }
   }
 
-  private Rollout.Builder resumeRollout() {
-    if (previous.getRollout().getStatus().getState() == ROLLOUT_STATE_PAUSED) {
-      next.getRolloutBuilder().clearAcceptedFailedCount();
+  private Rollout.Builder resumeRollout(boolean acceptsFailures) {
+    if (acceptsFailures && previous.getRollout().getStatus().getState() == ROLLOUT_STATE_PAUSED) {
+      next.getRolloutBuilder().clearAcceptedFailedCount().clearAcceptedVersions();
     }
     return setState(ROLLOUT_STATE_RUNNING, "");
   }

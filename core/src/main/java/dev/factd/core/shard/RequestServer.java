@@ -84,8 +84,7 @@ final class RequestServer {
       case FUNCTIONS_QUERY ->
           replier.accept(reply.setFunctions(leader.describeFunctions(request.getFunctionsQuery())));
       case ROLLOUT_QUERY ->
-          replier.accept(
-              reply.setRollout(leader.repairs.describeRollout(request.getRolloutQuery())));
+          replier.accept(reply.setRollout(leader.describeRollout(request.getRolloutQuery())));
       case INSPECTION -> leader.inspector.receiveRequest(request.getInspection(), replier, refuse);
       case SUBSCRIBE -> subscriptions.subscribe(request.getSubscribe(), replier, refuse);
       case UNSUBSCRIBE -> subscriptions.unsubscribe(request.getUnsubscribe(), replier, refuse);

@@ -5,6 +5,7 @@ import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.RecordEncoder;
 import dev.factd.core.fact.SplitState;
 import dev.factd.core.inspect.FactInspector;
+import dev.factd.core.inspect.FollowedRollouts;
 import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.log.TermLoop;
@@ -21,6 +22,8 @@ import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.wire.FunctionsReply;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.RepairReport;
+import dev.factd.core.wire.RolloutProgress;
+import dev.factd.core.wire.RolloutQuery;
 import dev.factd.core.wire.ShardMessage;
 import dev.factd.protocol.LeaderStatus;
 import dev.factd.protocol.ShardMap;
@@ -43,6 +46,7 @@ public final class ShardLeader implements LeaderLog.Listener {
   final LeaderLookups lookups;
   final NoticeDelivery delivery;
   final FactInspector inspector;
+  private final FollowedRollouts rollouts;
   final RequestServer requests;
   final ShardHandoff handoff;
   final ShardReplica replica;
@@ -97,8 +101,13 @@ public final class ShardLeader implements LeaderLog.Listener {
             repairHost,
             getBudgets());
     inspector = new FactInspector(shard, loop, evidence, store, log, view);
+    rollouts = new FollowedRollouts(leaderTerm, view);
     requests = new RequestServer(this);
     handoff = new ShardHandoff(leaderTerm, host, replica::stopRole);
+  }
+
+  RolloutProgress describeRollout(RolloutQuery query) {
+    return rollouts.addEffects(query, shardMap, repairs.describeRollout(query));
   }
 
   /** Gives the repairs what they need from the node and from the other parts of this leader. */

@@ -189,6 +189,8 @@ class CommandsTest {
     waitForOutput("worker list", "upgraded");
     waitForOutput("status", "No worker has version 2 of function upgraded");
     waitForOutput("explain u/a", "stale because of:\n  function upgraded", "repair: NO_WORKER");
+    run("function rollout upgraded 2 --force --wait --wait-timeout 200ms")
+        .assertStatus(ExitStatus.NOT_VALID);
   }
 
   @Test
