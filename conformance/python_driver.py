@@ -83,6 +83,16 @@ class Operations:
     def publish_value(self, key: str, value: str) -> None:
         self._publisher.publish(key, value.encode())
 
+    def flush_on_other_thread(self) -> None:
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(self._publisher.flush).result()
+
+    def flush(self) -> None:
+        self._publisher.flush()
+
+    def close_client(self) -> None:
+        self._client.close()
+
     @cached_property
     def _publisher(self) -> Publisher:
         return self._client.create_publisher()

@@ -10,6 +10,7 @@ import grpc
 import pytest
 from factd import WriteOutcome
 from factd.v1.evidence_pb2 import Change, Condition, Put, WriteRequest
+from factd.v1.facts_pb2 import LookupRequest, LookupResponse
 from fakes import FakeNode, FaultProxy
 from harness import TIMEOUT_S, Driver, DriverError, create_plaintext_environment, wait_until
 
@@ -214,6 +215,60 @@ def test_define_cancels_an_abandoned_delete_of_its_fact(node: FakeNode, connect:
     cancellations = [write for write in node.writes if write.conditions]
     assert {write.conditions[0].version for write in cancellations} == {1}
     assert delete_ids <= {write.id.SerializeToString() for write in cancellations}
+
+
+class LookupRecorder(FakeNode):
+    def __init__(self) -> None:
+        super().__init__(0)
+        self.lookups: list[LookupRequest] = []
+
+    def _look_up(self, payload: bytes, context: Any) -> LookupResponse:
+        self.lookups.append(LookupRequest.FromString(payload))
+        return super()._look_up(payload, context)
+
+
+def test_lookup_with_a_definition_is_ordered_like_a_define(stack: ExitStack, connect: Connect) -> None:
+    node = stack.enter_context(closing(LookupRecorder()))
+    sdk = connect(node.address)
+    node.holds_writes = True
+    sdk.call("start_delete_fact", "key")
+    wait_until(lambda: node.writes)
+    assert_times_out(sdk, "lookup_or_define", "key", "function", "", 0)
+    assert not node.lookups
+    node.release_writes()
+    assert sdk.call("lookup_or_define", "key", "function", "", 0) == ["VALID key"]
+    assert {lookup.base_revision for lookup in node.lookups} == {node.topology.revision}
+
+
+def test_closing_a_client_delivers_its_published_values(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    node.holds_writes = True
+    for value in ("first", "last"):
+        sdk.call("publish_value", "key", value)
+    sdk.start_call("close_client")
+    wait_for_value(node, b"last")
+    node.release_writes()
+    assert sdk.read_result() is None
+
+
+def test_closing_a_client_throws_for_an_unacknowledged_value(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    node.holds_writes = True
+    sdk.call("set_timeout", 1)
+    sdk.call("publish_value", "key", "value")
+    with pytest.raises(DriverError, match=r"^(UnknownOutcome|Retryable)"):
+        sdk.call("close_client")
+
+
+def test_flush_throws_for_a_failed_value_after_the_flush_of_another_thread(node: FakeNode, connect: Connect) -> None:
+    sdk = connect(node.address)
+    node.holds_writes = True
+    sdk.call("set_timeout", 1)
+    sdk.call("publish_value", "key", "value")
+    for operation in ("flush_on_other_thread", "flush"):
+        with pytest.raises(DriverError, match=r"^(UnknownOutcome|Retryable)"):
+            sdk.call(operation)
+    sdk.call("flush")
 
 
 @pytest.mark.parametrize("last_code", [grpc.StatusCode.ABORTED, grpc.StatusCode.INVALID_ARGUMENT])

@@ -9,7 +9,6 @@ from factd._calls import Call
 from factd._cluster import Cluster
 from factd._limits import convert_to_milliseconds
 from factd.errors import PermanentError, create_error
-from factd.v1.common_pb2 import Definition
 from factd.v1.facts_pb2 import FactStatus, LookupRequest, LookupResponse, LookupResult
 
 
@@ -21,7 +20,6 @@ def look_up_batch(
     include_stale_value: bool = False,
     max_stale_age_ms: int | None = None,
     is_consistent: bool = False,
-    definitions: Sequence[Definition] = (),
 ) -> LookupResponse:
     """Repeat the refused keys on other nodes. With `is_consistent`, a refusal fails the whole call."""
     deadline = cluster.compute_deadline(max(0, wait_deadline - time.monotonic()))
@@ -35,7 +33,6 @@ def look_up_batch(
             include_stale_value=include_stale_value,
             max_stale_age_ms=max_stale_age_ms,
             is_consistent=is_consistent,
-            definitions=definitions,
         )
         response = _LookupCall(cluster, request, deadline, wait_deadline).send_request(request)
         for index, result in zip(indexes, response.results, strict=True):

@@ -2,11 +2,11 @@
 
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import Self, TypeVar
 
 from factd._calls import Call, fetch_topology, send_read
-from factd._cluster import Cluster
+from factd._cluster import Cluster, Response
 from factd._fork import add_fork_listener, detect_fork
 from factd._limits import check_key_collection, check_value, convert_to_milliseconds, convert_ttl, split_into_batches
 from factd._lookup_batcher import LookupBatcher
@@ -39,6 +39,7 @@ from factd.v1.facts_pb2 import (
     ExplainRequest,
     ExplainResponse,
     FactStatus,
+    LookupRequest,
     LookupResponse,
     LookupResult,
     ScanFactsRequest,
@@ -201,7 +202,7 @@ class Client:
         total = DefineResponse()
         for index, batch in enumerate(split_into_batches(definitions, Definition.ByteSize)):
             try:
-                response = self._define_batch(batch)
+                response = self._send_definitions("Define", DefineRequest(definitions=batch), DefineResponse)
             except FactdError as error:
                 if index == 0:
                     raise
@@ -318,9 +319,21 @@ class Client:
         return [result for batch in split_into_batches(keys, len) for result in look_up_keys(batch)]
 
     def lookup_or_define(self, key: str, function: str, parameters: bytes = b"", *, wait_s: float = 0) -> LookupResult:
-        """Look up a fact. If it is undefined and define on read is enabled for its key, it gets this definition."""
-        definitions = [Definition(key=key, function=function, parameters=parameters)]
-        return look_up_batch(self._cluster, [key], time.monotonic() + wait_s, definitions=definitions).results[0]
+        """Look up a fact. If it is undefined and define on read is enabled for its key, it gets this definition.
+
+        It is ordered like `define`, and its outcome can be unknown.
+        """
+        wait_deadline = time.monotonic() + wait_s
+        definition = Definition(key=key, function=function, parameters=parameters)
+        request = LookupRequest(keys=[key], definitions=[definition], is_consistent=True)
+        result = self._send_definitions("Lookup", request, LookupResponse).results[0]
+        result.ClearField("valid_from_revision")
+        result.ClearField("valid_through_revision")
+        # The wait holds no lock. Its failure would tell the caller that nothing has changed.
+        if wait_s and result.status in (FactStatus.FACT_STATUS_STALE, FactStatus.FACT_STATUS_FAILED):
+            with suppress(RetryableError):
+                return look_up_batch(self._cluster, [key], wait_deadline).results[0]
+        return result
 
     def lookup_consistent(self, keys: Iterable[str], *, wait_s: float = 0) -> LookupResponse:
         """Look up facts whose VALID results all hold at the response's `revision`."""
@@ -408,17 +421,18 @@ class Client:
     def _change_rollout(self, function: str, action: RolloutAction) -> WriteResponse:
         return self.write([Change(change_rollout=RolloutChange(function=function, action=action))])
 
-    def _define_batch(self, definitions: list[Definition]) -> DefineResponse:
+    def _send_definitions(
+        self, method: str, request: DefineRequest | LookupRequest, response_type: type[Response]
+    ) -> Response:
         deadline = self._cluster.compute_deadline()
-        keys = [definition.key for definition in definitions]
+        keys = [definition.key for definition in request.definitions]
 
-        def send_definitions() -> DefineResponse:
+        def send_definitions() -> Response:
             self._writer.cancel_abandoned_writes(keys, deadline)
             while True:
-                revision = send_read(self._cluster, "Get", GetRequest(), GetResponse, deadline).revision
-                request = DefineRequest(definitions=definitions, base_revision=revision)
+                request.base_revision = send_read(self._cluster, "Get", GetRequest(), GetResponse, deadline).revision
                 try:
-                    return Call(self._cluster, "Define", DefineResponse, deadline, is_change=True).send_request(request)
+                    return Call(self._cluster, method, response_type, deadline, is_change=True).send_request(request)
                 except RetryableError as error:
                     # A sweep of tombstones has expired the base revision, and no attempt was applied.
                     if error.code != ErrorCode.ERROR_CODE_REQUEST_EXPIRED:

@@ -62,6 +62,11 @@ class _Flush:
     wakeup: SignalSafeEvent = field(default_factory=SignalSafeEvent)
 
 
+class _ThreadState(threading.local):
+    # The publisher's failure count at this thread's first value since its last flush.
+    start_sequence: int | None = None
+
+
 def _select_failure(first: FactdError | None, second: FactdError | None) -> FactdError | None:
     """Prefer an unknown outcome, since any other failure would tell the caller that nothing has changed."""
     if isinstance(second, UnknownOutcomeError) and not isinstance(first, UnknownOutcomeError):
@@ -84,6 +89,7 @@ class Publisher:
         self._streams = StreamSet(cluster, "StreamWrites", self._sender, to_every_node=False)
         self._locks = cluster.client_locks
         self._owner = ProcessOwner("the publisher")
+        self._thread_state = _ThreadState()
         # Unlike atexit, this also runs when a multiprocessing child ends, and never in a forked copy.
         self._exit_handler = Finalize(None, self._flush_at_exit, exitpriority=0)
 
@@ -93,6 +99,8 @@ class Publisher:
         check_key(key)
         check_value(value)
         ttl_ms = convert_ttl(ttl_s)
+        if self._thread_state.start_sequence is None:
+            self._thread_state.start_sequence = self._sender.failure_count
         try:
             self._sender.add_value(key, value, ttl_ms)
         except FactdError:
@@ -105,12 +113,14 @@ class Publisher:
     def flush(self) -> None:
         """Wait for every value published so far, then raise the first failure since the last flush.
 
-        An unknown outcome takes precedence over other failures. Every flush that is running then raises too.
+        An unknown outcome takes precedence over other failures. Every flush that is running then raises too,
+        and so does the next flush of each thread that had published.
         """
         self._owner.check_is_current()
         check_is_not_held(*self._locks)
+        start_sequence, self._thread_state.start_sequence = self._thread_state.start_sequence, None
         try:
-            self._sender.flush()
+            self._sender.flush(start_sequence)
         except BaseException:
             release_leaked_locks(*self._locks)
             raise
@@ -169,6 +179,9 @@ class _Sender:
         self._next_send_time = 0.0
         self._last_refusal = "no node is reachable"
         self._first_failure: FactdError | None = None
+        self.failure_count = 0
+        # By whether it is an unknown outcome, the last failure and the failure count that includes it.
+        self._last_failures: dict[bool, tuple[int, FactdError]] = {}
         self._running_flushes: set[_Flush] = set()
         self._stop_error: PermanentError | None = None
         self._refusal: PermanentError | None = None
@@ -209,7 +222,8 @@ class _Sender:
         with self._lock:
             self._refusal = error
 
-    def flush(self) -> None:
+    def flush(self, start_sequence: int | None = None) -> None:
+        """Also raise a failure after `start_sequence` that another flush has raised."""
         flush = _Flush()
         try:
             # Another flush may take the failure while this one waits for the lock.
@@ -223,6 +237,9 @@ class _Sender:
                 flush.wakeup.clear()
         finally:
             self._running_flushes.discard(flush)
+        for sequence, failure in self._last_failures.copy().values():
+            if start_sequence is not None and sequence > start_sequence:
+                flush.failure = _select_failure(flush.failure, failure)
         if flush.failure:
             raise flush.failure
 
@@ -321,6 +338,8 @@ class _Sender:
         may_be_applied = (self._unresolved_counts[value.locks] if is_latest else value.unresolved_attempt_count) > 0
         failure = create_unknown_outcome(error) if may_be_applied else error
         self._first_failure = _select_failure(self._first_failure, failure)
+        self.failure_count += 1
+        self._last_failures[isinstance(failure, UnknownOutcomeError)] = self.failure_count, failure
         self._finish_value(value, has_failed=True)
 
     def _finish_value(self, value: _PendingValue, *, has_failed: bool) -> None:

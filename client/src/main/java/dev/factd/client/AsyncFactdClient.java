@@ -1,16 +1,20 @@
 package dev.factd.client;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.factd.client.internal.Cluster;
+import dev.factd.client.internal.Timers;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.CreateRequestIdRequest;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.ExplainResponse;
@@ -61,8 +65,10 @@ import dev.factd.protocol.WriteResponse;
 import io.grpc.MethodDescriptor;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -82,6 +88,7 @@ public final class AsyncFactdClient {
   private final WriteBuffer writes;
   private final UnaryCalls unaryCalls;
   private final BulkCalls bulkCalls;
+  private final DefiningLookups definingLookups;
   private final boolean isPinned;
   private final long timeoutNanos;
 
@@ -97,6 +104,7 @@ public final class AsyncFactdClient {
     writes = new WriteBuffer(writePipeline, options.maxPendingCount());
     unaryCalls = new UnaryCalls(context, abandonedWrites);
     bulkCalls = new BulkCalls(lookups, unaryCalls, locks, options.maxPendingCount());
+    definingLookups = new DefiningLookups(lookups, unaryCalls, locks);
     isPinned = options.isPinned();
     timeoutNanos = options.timeout().toNanos();
     cluster.execute(lookups::start);
@@ -111,6 +119,7 @@ public final class AsyncFactdClient {
     writes = client.writes;
     unaryCalls = client.unaryCalls;
     bulkCalls = client.bulkCalls;
+    definingLookups = client.definingLookups;
     isPinned = client.isPinned;
     timeoutNanos = timeout.toNanos();
   }
@@ -126,6 +135,22 @@ public final class AsyncFactdClient {
   /** Like {@link #write}, for a thread that waits for the result. */
   CompletableFuture<WriteResponse> startBlockingWrite(WriteRequest request) {
     return writes.submitWrite(request, true, timeoutNanos);
+  }
+
+  /** Completes when the earlier writes that change or test a key of {@code request} have ended. */
+  CompletableFuture<Void> finishEarlierWrites(WriteRequest request) {
+    Set<String> keys = new HashSet<>(Lists.transform(request.getChangesList(), ChangeKeys::getKey));
+    request.getConditionsList().forEach(condition -> keys.add(condition.getKey()));
+    CompletableFuture<Void> completion = writes.finishWrites(keys);
+    return Timers.completeAtTimeout(completion, Duration.ofNanos(timeoutNanos))
+        .thenRun(
+            () -> {
+              if (!completion.isDone()) {
+                throw new RetryableException(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    "timed out; the call waited for an earlier write of this client to the same key");
+              }
+            });
   }
 
   /** Stores an evidence record. */
@@ -346,37 +371,11 @@ public final class AsyncFactdClient {
   /** Looks up at most 16,384 facts. All VALID results hold at the response's revision. */
   public CompletableFuture<LookupResponse> lookupConsistent(
       List<String> keys, LookupOptions options) {
-    return submitConsistentLookup(keys, List.of(), options);
-  }
-
-  /**
-   * Looks up a fact. If it is undefined and define on read is enabled for its key, it gets {@code
-   * definition}.
-   */
-  public CompletableFuture<LookupResult> lookupOrDefine(
-      Definition definition, LookupOptions options) {
-    return submitConsistentLookup(List.of(definition.getKey()), List.of(definition), options)
-        .thenApply(
-            response ->
-                response.getResults(0).toBuilder()
-                    .clearValidFromRevision()
-                    .clearValidThroughRevision()
-                    .build());
-  }
-
-  private CompletableFuture<LookupResponse> submitConsistentLookup(
-      List<String> keys, List<Definition> definitions, LookupOptions options) {
     PermanentException error = Failures.validateKeys(keys);
     if (error != null) {
       return CompletableFuture.failedFuture(error);
     }
-    LookupRequest request =
-        options
-            .createRequest()
-            .addAllKeys(keys)
-            .addAllDefinitions(definitions)
-            .setIsConsistent(true)
-            .build();
+    LookupRequest request = options.createRequest().addAllKeys(keys).setIsConsistent(true).build();
     long startNanos = System.nanoTime();
     return unaryCalls.submitRead(
         FactdGrpc.getLookupMethod(),
@@ -386,6 +385,15 @@ public final class AsyncFactdClient {
                 .setWaitMs(options.subtractWait(System.nanoTime() - startNanos).waitMillis())
                 .build(),
         LongMath.saturatedAdd(timeoutNanos, TimeUnit.MILLISECONDS.toNanos(options.waitMillis())));
+  }
+
+  /**
+   * Looks up a fact. If it is undefined and define on read is enabled for its key, it gets {@code
+   * definition}. It is ordered like {@link #define}, and its outcome can be unknown.
+   */
+  public CompletableFuture<LookupResult> lookupOrDefine(
+      Definition definition, LookupOptions options) {
+    return definingLookups.submitLookup(definition, options, timeoutNanos);
   }
 
   /** Returns what a fact was computed from, why it is stale, and what its repair waits for. */

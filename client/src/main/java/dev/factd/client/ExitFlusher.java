@@ -1,8 +1,5 @@
 package dev.factd.client;
 
-import com.google.common.collect.MapMaker;
-import java.util.Collections;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -10,9 +7,7 @@ import org.slf4j.LoggerFactory;
 final class ExitFlusher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExitFlusher.class);
 
-  /** An unfinished value keeps its publisher reachable. */
-  private static final Set<Publisher> PUBLISHERS =
-      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+  private static final PublisherSet PUBLISHERS = new PublisherSet();
 
   static {
     try {
@@ -25,20 +20,16 @@ final class ExitFlusher {
   private ExitFlusher() {}
 
   static void addPublisher(Publisher publisher) {
-    PUBLISHERS.add(publisher);
+    PUBLISHERS.addPublisher(publisher);
   }
 
   private static void flushAll() {
-    for (Publisher publisher : PUBLISHERS) {
-      try {
-        if (publisher.needsFlush()) {
-          publisher.flush();
-        }
-      } catch (FactdException e) {
-        // The logging backend may be missing, or already shut down.
-        System.err.println(
-            "factd: the JVM exits, and published values may be lost: " + e.getMessage());
-      }
+    try {
+      PUBLISHERS.flushAll();
+    } catch (FactdException e) {
+      // The logging backend may be missing, or already shut down.
+      System.err.println(
+          "factd: the JVM exits, and published values may be lost: " + e.getMessage());
     }
   }
 }

@@ -55,8 +55,14 @@ public final class FactdClient implements AutoCloseable {
   private final ClientOptions options;
   private final Cluster cluster;
   private final AsyncFactdClient asyncClient;
+  private final PublisherSet publishers;
 
-  private FactdClient(ClientOptions options, Cluster cluster, AsyncFactdClient asyncClient) {
+  private FactdClient(
+      ClientOptions options,
+      Cluster cluster,
+      AsyncFactdClient asyncClient,
+      PublisherSet publishers) {
+    this.publishers = publishers;
     this.options = options;
     this.cluster = cluster;
     this.asyncClient = asyncClient;
@@ -65,7 +71,8 @@ public final class FactdClient implements AutoCloseable {
   /** Starts connecting, and returns at once. Calls wait for the connection. */
   public static FactdClient connect(ClientOptions options) {
     Cluster cluster = Cluster.connect(options);
-    return new FactdClient(options, cluster, new AsyncFactdClient(cluster, options));
+    return new FactdClient(
+        options, cluster, new AsyncFactdClient(cluster, options), new PublisherSet());
   }
 
   /** Connects to comma-separated {@code host:port} endpoints with the default options. */
@@ -82,7 +89,10 @@ public final class FactdClient implements AutoCloseable {
    */
   public FactdClient withTimeout(Duration timeout) {
     return new FactdClient(
-        options.withTimeout(timeout), cluster, new AsyncFactdClient(asyncClient, timeout));
+        options.withTimeout(timeout),
+        cluster,
+        new AsyncFactdClient(asyncClient, timeout),
+        publishers);
   }
 
   /**
@@ -95,10 +105,11 @@ public final class FactdClient implements AutoCloseable {
 
   /**
    * Like {@link #write}, for up to 262,144 puts and deletes of evidence with up to 128 MiB. It
-   * uploads them in parts, each within the timeout, and then publishes them as one revision. It is
-   * not ordered against this client's unfinished writes.
+   * uploads them in parts, each within the timeout, and then publishes them as one revision. It
+   * first waits for this client's earlier writes of the same keys.
    */
   public WriteResponse writeStaged(WriteRequest request) {
+    cluster.await(() -> asyncClient.finishEarlierWrites(request));
     return StagedWriter.writeStaged(this, request);
   }
 
@@ -296,7 +307,7 @@ public final class FactdClient implements AutoCloseable {
 
   /**
    * Looks up a fact. If it is undefined and define on read is enabled for its key, it gets {@code
-   * definition}.
+   * definition}. It is ordered like {@link #define}, and its outcome can be unknown.
    */
   public LookupResult lookupOrDefine(Definition definition, LookupOptions options) {
     return cluster.await(() -> asyncClient.lookupOrDefine(definition, options));
@@ -537,12 +548,25 @@ public final class FactdClient implements AutoCloseable {
   }
 
   public Publisher createPublisher() {
-    return new Publisher(cluster, asyncClient, options.timeout());
+    Publisher publisher = new Publisher(cluster, asyncClient, options.timeout());
+    publishers.addPublisher(publisher);
+    return publisher;
   }
 
-  /** Fails unfinished calls, stops consumers and closes the connections. */
+  /**
+   * Flushes the publishers, and then fails unfinished calls, stops consumers and closes the
+   * connections. The client is closed even if a flush throws.
+   */
   @Override
   public void close() {
+    try {
+      publishers.flushAll();
+    } finally {
+      closeWithoutFlush();
+    }
+  }
+
+  void closeWithoutFlush() {
     cluster.close();
   }
 }

@@ -2,6 +2,7 @@ package dev.factd.client;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.KeyKind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,10 +21,8 @@ import org.jspecify.annotations.Nullable;
  * the requests, so there is no deadlock. Thread-safe.
  */
 final class KeyLocks {
-  private enum Mode {
-    SHARED,
-    EXCLUSIVE
-  }
+  /** Changes share a lock if their modes are equal. This is the mode of all writes. */
+  private static final Object WRITE_MODE = new Object();
 
   /** {@code kind} is null for the name of a subscription. */
   record Key(@Nullable KeyKind kind, String name) {}
@@ -53,15 +52,15 @@ final class KeyLocks {
 
   private final class Lock {
     private final Key key;
-    private final Map<LockSet, Mode> waiters = new LinkedHashMap<>();
-    private Mode mode = Mode.EXCLUSIVE;
+    private final Map<LockSet, Object> waiters = new LinkedHashMap<>();
+    private Object mode = WRITE_MODE;
     private int holderCount;
 
     Lock(Key key) {
       this.key = key;
     }
 
-    void request(LockSet set, Mode requestedMode) {
+    void request(LockSet set, Object requestedMode) {
       if (!waiters.isEmpty() || !tryGrant(requestedMode)) {
         waiters.put(set, requestedMode);
         set.missingCount++;
@@ -72,9 +71,9 @@ final class KeyLocks {
       if (waiters.remove(set) == null) {
         holderCount--;
       }
-      for (Iterator<Map.Entry<LockSet, Mode>> queue = waiters.entrySet().iterator();
+      for (Iterator<Map.Entry<LockSet, Object>> queue = waiters.entrySet().iterator();
           queue.hasNext(); ) {
-        Map.Entry<LockSet, Mode> waiter = queue.next();
+        Map.Entry<LockSet, Object> waiter = queue.next();
         if (!tryGrant(waiter.getValue())) {
           break;
         }
@@ -88,8 +87,8 @@ final class KeyLocks {
       }
     }
 
-    private boolean tryGrant(Mode requestedMode) {
-      if (holderCount > 0 && (requestedMode != mode || mode == Mode.EXCLUSIVE)) {
+    private boolean tryGrant(Object requestedMode) {
+      if (holderCount > 0 && !requestedMode.equals(mode)) {
         return false;
       }
       mode = requestedMode;
@@ -101,15 +100,20 @@ final class KeyLocks {
   private final Map<Key, Lock> locksByKey = new HashMap<>();
 
   LockSet requestSharedLocks(Set<Key> keys) {
-    return requestLocks(keys, Mode.SHARED);
+    return requestLocks(keys, WRITE_MODE);
+  }
+
+  /** Calls with equal definitions need no order among themselves. */
+  LockSet requestDefinitionLock(Definition definition) {
+    return requestLocks(Set.of(new Key(KeyKind.KEY_KIND_FACT, definition.getKey())), definition);
   }
 
   LockSet requestExclusiveLocks(@Nullable KeyKind kind, List<String> names) {
     return requestLocks(
-        names.stream().map(name -> new Key(kind, name)).collect(toSet()), Mode.EXCLUSIVE);
+        names.stream().map(name -> new Key(kind, name)).collect(toSet()), new Object());
   }
 
-  private synchronized LockSet requestLocks(Set<Key> keys, Mode mode) {
+  private synchronized LockSet requestLocks(Set<Key> keys, Object mode) {
     LockSet set = new LockSet(keys.size());
     for (Key key : keys) {
       Lock lock = locksByKey.computeIfAbsent(key, Lock::new);

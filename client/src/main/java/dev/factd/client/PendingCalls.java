@@ -151,6 +151,10 @@ final class PendingCalls<R, C extends Call<R>> {
     }
   }
 
+  synchronized List<C> listUnfinishedCalls() {
+    return batches.stream().flatMap(batch -> batch.getUnfinishedCalls().stream()).toList();
+  }
+
   void failAll(FactdException error) {
     List<Batch<C>> failedBatches;
     synchronized (this) {

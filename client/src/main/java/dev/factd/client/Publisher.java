@@ -39,6 +39,9 @@ public final class Publisher {
       CompletableFuture<WriteResponse> result,
       AtomicLong publishNanos) {}
 
+  /** {@code sequence} counts the failures of this publisher. */
+  private record NumberedFailure(long sequence, @Nullable Throwable error) {}
+
   private final Cluster cluster;
   private final AsyncFactdClient client;
   private final Duration timeout;
@@ -51,6 +54,12 @@ public final class Publisher {
 
   /** For each running flush, the failure that it will throw. Guarded by itself. */
   private final Set<AtomicReference<@Nullable Throwable>> flushFailures = new HashSet<>();
+
+  private volatile NumberedFailure lastFailure = new NumberedFailure(0, null);
+  private volatile NumberedFailure lastUnknownOutcome = lastFailure;
+
+  /** The sequence of {@link #lastFailure} at a thread's first value since its last flush. */
+  private final ThreadLocal<@Nullable Long> startSequence = new ThreadLocal<>();
 
   Publisher(Cluster cluster, AsyncFactdClient client, Duration timeout) {
     this.cluster = cluster;
@@ -73,6 +82,9 @@ public final class Publisher {
 
   @SuppressWarnings("UndefinedEquals") // The map compares identities.
   private CompletableFuture<WriteResponse> publishPut(Change.Builder put) {
+    if (startSequence.get() == null) {
+      startSequence.set(lastFailure.sequence());
+    }
     CompletableFuture<WriteResponse> write = client.publish(put);
     long nowNanos = System.nanoTime();
     PendingValue pending =
@@ -86,7 +98,9 @@ public final class Publisher {
     var unused =
         write.whenComplete(
             (response, error) -> {
-              failure.accumulateAndGet(error, Publisher::selectFailure);
+              if (error != null) {
+                recordFailure(error);
+              }
               valuesByWrite.remove(write);
               pending.completion().complete(null);
               WriteBuffer.propagateResult(write, pending.result());
@@ -94,9 +108,30 @@ public final class Publisher {
     return pending.result();
   }
 
+  private void recordFailure(Throwable error) {
+    synchronized (flushFailures) {
+      failure.accumulateAndGet(error, Publisher::selectFailure);
+      lastFailure = new NumberedFailure(lastFailure.sequence() + 1, error);
+      if (error instanceof UnknownOutcomeException) {
+        lastUnknownOutcome = lastFailure;
+      }
+    }
+  }
+
+  /**
+   * Returns a failure that may concern this thread's values, even if another flush has thrown it.
+   */
+  private @Nullable Throwable takeThreadFailure() {
+    Long sequence = startSequence.get();
+    startSequence.remove();
+    if (sequence == null || lastFailure.sequence() == sequence) {
+      return null;
+    }
+    return (lastUnknownOutcome.sequence() > sequence ? lastUnknownOutcome : lastFailure).error();
+  }
+
   /** Any other failure would tell the caller that nothing has changed. */
-  private static @Nullable Throwable selectFailure(
-      @Nullable Throwable first, @Nullable Throwable next) {
+  static @Nullable Throwable selectFailure(@Nullable Throwable first, @Nullable Throwable next) {
     boolean isFirstUnknownOutcome =
         next instanceof UnknownOutcomeException && !(first instanceof UnknownOutcomeException);
     return first == null || isFirstUnknownOutcome ? next : first;
@@ -104,9 +139,9 @@ public final class Publisher {
 
   /**
    * Waits for every published value, then throws the first failure since the last flush. An unknown
-   * outcome takes precedence over other failures. Every flush that is running then throws too. A
-   * value that is replaced during the wait, and is unfinished at the timeout, has an unknown
-   * outcome.
+   * outcome takes precedence over other failures. Every flush that is running then throws too, and
+   * so does the next flush of each thread that had published. A value that is replaced during the
+   * wait, and is unfinished at the timeout, has an unknown outcome.
    */
   public void flush() {
     AtomicReference<@Nullable Throwable> flushFailure = new AtomicReference<>();
@@ -116,6 +151,7 @@ public final class Publisher {
     try {
       boolean isFinished = waitForValues();
       moveFailureToFlushes();
+      flushFailure.accumulateAndGet(takeThreadFailure(), Publisher::selectFailure);
       if (!isFinished) {
         flushFailure.accumulateAndGet(
             new UnknownOutcomeException(
@@ -133,9 +169,16 @@ public final class Publisher {
     }
   }
 
-  /** Returns whether a value is unfinished, or has a failure that no flush has thrown. */
-  boolean needsFlush() {
-    return !valuesByWrite.isEmpty() || failure.get() != null;
+  /** Flushes if a value is unfinished, or has a failure that no flush has thrown. */
+  void flushIfNeeded() {
+    if (valuesByWrite.isEmpty() && failure.get() == null) {
+      return;
+    }
+    if (cluster.isIoThread()) {
+      throw new UnknownOutcomeException(
+          "published values may be lost, because the client's I/O thread cannot flush them");
+    }
+    flush();
   }
 
   /** Returns false if a replacement has kept a value unfinished beyond the timeout. */

@@ -3,8 +3,10 @@ package dev.factd.client;
 import com.google.protobuf.Message;
 import dev.factd.client.internal.Statuses;
 import dev.factd.protocol.DefineRequest;
+import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.WriteRequest;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -162,8 +164,7 @@ final class UnaryCalls {
                 });
             return;
           }
-          if (request instanceof DefineRequest define
-              && cancelAbandonedWrites(define, call, attempt, callback)) {
+          if (cancelAbandonedWrites(getDefinitions(request), call, attempt, callback)) {
             return;
           }
           sendRequest(
@@ -187,14 +188,20 @@ final class UnaryCalls {
     return changes.submitCall(request, call, timeoutNanos);
   }
 
+  private static List<Definition> getDefinitions(Message request) {
+    if (request instanceof DefineRequest define) {
+      return define.getDefinitionsList();
+    }
+    return request instanceof LookupRequest lookup ? lookup.getDefinitionsList() : List.of();
+  }
+
   /** Returns false if there are none. Otherwise it continues {@code attempt} afterwards. */
   private boolean cancelAbandonedWrites(
-      DefineRequest define,
+      List<Definition> definitions,
       UnaryCall call,
       Attempt<UnaryCall> attempt,
       BiConsumer<@Nullable Object, Status> callback) {
-    List<WriteRequest> cancellations =
-        abandonedWrites.listCancellations(define.getDefinitionsList());
+    List<WriteRequest> cancellations = abandonedWrites.listCancellations(definitions);
     List<Status> statuses = new ArrayList<>();
     for (WriteRequest cancellation : cancellations) {
       sendRequest(

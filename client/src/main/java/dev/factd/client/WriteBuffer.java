@@ -79,6 +79,26 @@ final class WriteBuffer {
     return response;
   }
 
+  /** Sends the unsent values of {@code keys}, and completes when all their writes have ended. */
+  CompletableFuture<Void> finishWrites(Set<String> keys) {
+    List<Runnable> completions = new ArrayList<>();
+    List<PendingWrite> writes;
+    synchronized (this) {
+      List.copyOf(unsentValues.keySet()).stream()
+          .filter(keys::contains)
+          .forEach(key -> sendValue(key, completions));
+      writes = pipeline.pendingCalls.listUnfinishedCalls();
+    }
+    completions.forEach(Runnable::run);
+    return CompletableFuture.allOf(
+        writes.stream()
+            .filter(
+                write ->
+                    write.keys.stream().anyMatch(keys::contains)
+                        || write.conditionKeys.stream().anyMatch(keys::contains))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   /** Sends {@code request} now if {@code key} is idle, and otherwise at the end of an interval. */
   synchronized CompletableFuture<WriteResponse> publishValue(
       String key, WriteRequest request, long timeoutNanos) {

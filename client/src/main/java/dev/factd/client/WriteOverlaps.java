@@ -24,11 +24,17 @@ final class WriteOverlaps {
   /** Keys of abandoned writes, which a delayed attempt may still apply. */
   private final Set<String> unknownKeys = new HashSet<>();
 
+  /** The keys of a staged write are not tracked, so every write overlaps an abandoned one. */
+  private boolean hasUnknownStage;
+
   /**
    * Registers a write, and returns whether an earlier write to one of its keys may be in flight.
    */
   boolean addWrite(PendingWrite write) {
-    boolean overlaps = unknownKeys.size() >= MAX_UNKNOWN_KEY_COUNT;
+    boolean overlaps =
+        hasUnknownStage
+            || unknownKeys.size() >= MAX_UNKNOWN_KEY_COUNT
+            || (write.request.hasStage() && !unknownKeys.isEmpty());
     for (String key : write.keys) {
       KeyState state = pendingKeys.computeIfAbsent(key, unused -> new KeyState());
       overlaps |= state.writeCount++ > 0 || unknownKeys.contains(key);
@@ -43,6 +49,7 @@ final class WriteOverlaps {
   }
 
   void removeWrite(PendingWrite write, boolean isOutcomeUnknown) {
+    hasUnknownStage |= isOutcomeUnknown && write.request.hasStage();
     for (String key : write.keys) {
       KeyState state = requireNonNull(pendingKeys.get(key));
       if (--state.writeCount == 0) {

@@ -14,6 +14,7 @@ import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.SubscribeResponse;
+import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
@@ -33,9 +34,12 @@ import org.junit.jupiter.api.Test;
  */
 class ChangeOrderTest extends ClientTestBase {
   private static final ByteString VALUE = ByteString.copyFromUtf8("value");
+  private static final WriteRequest STAGED_PUT =
+      WriteRequest.newBuilder().addChanges(AsyncFactdClient.createPut("rate", VALUE)).build();
 
   private final FactdClient client = connectPinnedClient();
   private final AsyncFactdClient async = client.async();
+  private CompletableFuture<?> lastWrite = new CompletableFuture<>();
 
   private static Definition createDefinition(String key) {
     return Definition.newBuilder().setKey(key).build();
@@ -96,6 +100,62 @@ class ChangeOrderTest extends ClientTestBase {
     assertThat(takePreviousSequences()).containsExactly(1L);
     unused = client.createPublisher().publish("lock", VALUE);
     assertThat(takePreviousSequences()).containsExactly(2L);
+  }
+
+  @Test
+  void stagedWriteWaitsForTheEarlierWritesOfItsKeys() throws Exception {
+    var unused = async.put("other", VALUE);
+    cluster.writes.takeExchange();
+    unused = async.put("rate", VALUE);
+    var put = cluster.writes.takeExchange();
+
+    assertThatThrownBy(() -> client.withTimeout(Duration.ofMillis(50)).writeStaged(STAGED_PUT))
+        .hasMessageContaining("waited for an earlier write");
+    applyWrites(put);
+
+    assertThat(startStagedWrite().request().getRequests(0).hasStage()).isTrue();
+  }
+
+  @Test
+  void writeOverlapsAnAbandonedStagedWrite() throws Exception {
+    var stage = startStagedWrite();
+    abandonWrite(stage);
+
+    var unused = async.put("rate", VALUE);
+
+    assertThat(takeWriteId().getOverlapsEarlierWrite()).isTrue();
+  }
+
+  @Test
+  void stagedWriteOverlapsAnAbandonedWrite() throws Exception {
+    lastWrite = async.put("rate", VALUE);
+    abandonWrite(cluster.writes.takeExchange());
+
+    WriteRequest stage = startStagedWrite().request().getRequests(0);
+
+    assertThat(stage.getId().getOverlapsEarlierWrite()).isTrue();
+  }
+
+  /** Returns the request that publishes the stage. */
+  private FakeEndpoint.Exchange<WriteRequests, WriteResponses> startStagedWrite()
+      throws InterruptedException {
+    lastWrite =
+        CompletableFuture.supplyAsync(
+            () -> client.writeStaged(STAGED_PUT), task -> new Thread(task).start());
+    applyWrites(cluster.writes.takeExchange());
+    return cluster.writes.takeExchange();
+  }
+
+  /** A refusal after a lost attempt gives {@link #lastWrite} an unknown outcome. */
+  private void abandonWrite(FakeEndpoint.Exchange<WriteRequests, WriteResponses> attempt)
+      throws InterruptedException {
+    respond(attempt, createError(ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN));
+    respond(cluster.writes.takeExchange(), createError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT));
+    assertThatThrownBy(lastWrite::join).hasCauseInstanceOf(UnknownOutcomeException.class);
+  }
+
+  private WriteId takeWriteId() throws InterruptedException {
+    return cluster.writes.takeExchange().request().getRequests(0).getId();
   }
 
   @Test

@@ -32,7 +32,7 @@ abstract class ClientTestBase {
 
   @AfterEach
   void closeAll() {
-    clients.forEach(FactdClient::close);
+    clients.forEach(FactdClient::closeWithoutFlush);
     cluster.close();
   }
 }

@@ -288,7 +288,7 @@ class WriteTest extends ClientTestBase {
     var unused = publisher.publish("rate", VALUE);
     cluster.writes.takeExchange();
 
-    client.close();
+    client.closeWithoutFlush();
 
     assertThatThrownBy(publisher::flush).isInstanceOf(UnknownOutcomeException.class);
   }
@@ -313,6 +313,8 @@ class WriteTest extends ClientTestBase {
     for (FutureTask<?> flush : flushes) {
       assertThatThrownBy(flush::get).hasCauseInstanceOf(PermanentException.class);
     }
+    // This thread has published the value.
+    assertThatThrownBy(publisher::flush).isInstanceOf(PermanentException.class);
     publisher.flush();
   }
 

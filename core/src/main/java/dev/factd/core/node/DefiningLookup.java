@@ -99,7 +99,8 @@ final class DefiningLookup {
   }
 
   private void defineFacts(List<LookupResult> undefined) {
-    DefineRequest.Builder definitions = DefineRequest.newBuilder();
+    DefineRequest.Builder definitions =
+        DefineRequest.newBuilder().setBaseRevision(request.getBaseRevision());
     List<LookupResult> permitted = new ArrayList<>();
     List<LookupResult> denied = new ArrayList<>();
     for (LookupResult result : undefined) {
@@ -153,12 +154,11 @@ final class DefiningLookup {
                 .setMessage(error.toString())
                 .build();
     // The caller may repeat the lookup, whether or not the definition has applied.
-    ErrorCode code =
-        switch (detail.getCode()) {
-          case ERROR_CODE_OUTCOME_UNKNOWN, ERROR_CODE_REQUEST_EXPIRED ->
-              ErrorCode.ERROR_CODE_UNAVAILABLE;
-          default -> detail.getCode();
-        };
+    boolean isRepeatable =
+        detail.getCode() == ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN
+            || (detail.getCode() == ErrorCode.ERROR_CODE_REQUEST_EXPIRED
+                && request.getBaseRevision() == 0);
+    ErrorCode code = isRepeatable ? ErrorCode.ERROR_CODE_UNAVAILABLE : detail.getCode();
     LookupResult.Builder refusal =
         LookupResult.newBuilder().setErrorCode(code).setMessage(detail.getMessage());
     sendResults(results.stream().map(result -> refusal.setId(result.getId()).build()).toList());

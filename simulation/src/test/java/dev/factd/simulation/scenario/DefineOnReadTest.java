@@ -2,6 +2,7 @@ package dev.factd.simulation.scenario;
 
 import static dev.factd.protocol.FactStatus.FACT_STATUS_FAILED;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_NOT_FOUND;
+import static dev.factd.protocol.FactStatus.FACT_STATUS_STALE;
 import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
 import static dev.factd.simulation.scenario.Inspections.listDependents;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
@@ -47,6 +48,26 @@ class DefineOnReadTest {
       assertThat(lookUp(context, 1, getDefinition(context, "new/quote")).getStatus())
           .isEqualTo(FACT_STATUS_VALID);
       assertThat(context.lookupFact(0, "new/cost").getStatus()).isEqualTo(FACT_STATUS_VALID);
+    }
+  }
+
+  @Test
+  void delayedLookupDoesNotUndoALaterDelete() {
+    try (TestCluster context = startCluster(1)) {
+      Definition definition = getDefinition(context, "new/cost");
+      LookupRequest request =
+          LookupRequest.newBuilder()
+              .addKeys("new/cost")
+              .addDefinitions(definition)
+              .setBaseRevision(context.putEvidence("rate", 2).getRevision())
+              .build();
+      assertThat(context.waitFor(context.startLookup(0, request, Cancellation.NONE)).getStatus())
+          .isEqualTo(FACT_STATUS_STALE);
+      context.deleteFact("new/cost");
+
+      LookupResult result = context.waitFor(context.startLookup(1, request, Cancellation.NONE));
+
+      assertThat(result.getStatus()).isEqualTo(FACT_STATUS_NOT_FOUND);
     }
   }
 

@@ -58,6 +58,7 @@ public final class JavaDriver {
   private final Queue<String> startedKeys = new ConcurrentLinkedQueue<>();
   private FactdClient client;
   private volatile CompletableFuture<Void> handlerRelease = CompletableFuture.completedFuture(null);
+  private Publisher publisher;
   private Worker worker;
   private NoticeConsumer consumer;
 
@@ -177,8 +178,7 @@ public final class JavaDriver {
           client.async().putAll(Maps.toMap(toKeys(call.path(1)), _ -> ByteString.EMPTY)).isDone();
       case "write_in_order" -> writeInOrder(call.path(1));
       case "start_delete_fact" -> client.async().deleteFact(name).isDone();
-      case "publish_value" ->
-          client.createPublisher().publish(name, toBytes(call.path(2))).isDone();
+      case "publish_value" -> getPublisher().publish(name, toBytes(call.path(2))).isDone();
       case "get_started_keys" -> startedKeys;
       case "get_notices" -> notices;
       default -> {
@@ -197,6 +197,9 @@ public final class JavaDriver {
               IntStream.range(0, call.path(1).asInt())
                   .boxed()
                   .collect(toMap(String::valueOf, _ -> ByteString.copyFrom(new byte[1_000_000]))));
+      case "flush" -> getPublisher().flush();
+      case "flush_on_other_thread" -> CompletableFuture.runAsync(getPublisher()::flush).join();
+      case "close_client" -> client.close();
       case "delete_fact" -> client.deleteFact(name);
       case "delete" -> client.delete(name);
       case "publish" -> publishValues(toKeys(call.path(1)), call.path(2).asInt());
@@ -230,6 +233,13 @@ public final class JavaDriver {
     }
   }
 
+  private Publisher getPublisher() {
+    if (publisher == null) {
+      publisher = client.createPublisher();
+    }
+    return publisher;
+  }
+
   private List<List<Integer>> listWorkerVersions(String function) {
     return List.of(
         client.listFunctions().stream()
@@ -259,14 +269,14 @@ public final class JavaDriver {
   }
 
   private void publishValues(List<String> keys, int valueCount) throws InterruptedException {
-    Publisher publisher = client.createPublisher();
+    Publisher feed = client.createPublisher();
     for (int value = 1; value <= valueCount; value++) {
       for (String key : keys) {
-        var _ = publisher.publish(key, copyFromUtf8(Integer.toString(value)));
+        var _ = feed.publish(key, copyFromUtf8(Integer.toString(value)));
       }
       Thread.sleep(2);
     }
-    publisher.flush();
+    feed.flush();
   }
 
   private void handleBatch(NoticeBatch batch, boolean shouldFail) {
