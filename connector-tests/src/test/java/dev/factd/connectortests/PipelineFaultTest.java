@@ -15,6 +15,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,11 +26,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Kills and pauses each part of a {@link Pipeline} while transactions commit. */
+/**
+ * Kills and pauses each part of a {@link Pipeline} while transactions commit, and then restores,
+ * promotes and alters its database.
+ */
 class PipelineFaultTest {
   private static final int PAIR_COUNT = 200;
   private static final int RATE_COUNT = 20;
   private static final int MARKER_ID = -1;
+  private static final int UNTOUCHED_ID = RATE_COUNT;
   private static final Duration PAUSE_DURATION = Duration.ofSeconds(1);
 
   // The load moves an amount between the two costs of a pair, so their sum is always 0.
@@ -40,6 +46,13 @@ class PipelineFaultTest {
         FROM costs a JOIN costs b ON a.id % 2 = 0 AND b.id = a.id + 1 WHERE a.id >= 0
       UNION ALL SELECT 'marker', amount::text FROM costs WHERE id = -1
       """;
+
+  private enum DatabaseFault {
+    RESTORE,
+    FAILOVER,
+    REWRITE,
+    UNPUBLISHED_UPDATE
+  }
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -101,7 +114,7 @@ class PipelineFaultTest {
     secondSource.kill();
     secondSink.kill();
     secondWorker.kill();
-    pipeline.startSource();
+    JavaProcess thirdSource = pipeline.startSource();
     waitForProgress();
 
     pipeline.postgres.sendSignal("STOP");
@@ -121,6 +134,51 @@ class PipelineFaultTest {
     pipeline.broker.restart();
     pipeline.postgres.crashAndRestart();
     waitForProgress();
+
+    List<DatabaseFault> faults = Arrays.asList(DatabaseFault.values());
+    Collections.shuffle(faults, new Random(Long.getLong("seed", 1)));
+    for (DatabaseFault fault : faults) {
+      injectDatabaseFault(fault, thirdSource);
+      waitForProgress();
+      assertUntouchedRowIsMirrored(fault);
+    }
+  }
+
+  /** Each fault changes a row that the load never writes, so only a snapshot can repair it. */
+  private void injectDatabaseFault(DatabaseFault fault, JavaProcess source) throws Exception {
+    PostgresServer postgres = pipeline.postgres;
+    String update = "UPDATE rates SET rate = rate + 1 WHERE id = " + UNTOUCHED_ID;
+    switch (fault) {
+      case RESTORE, FAILOVER -> {
+        postgres.copyDataDirectory();
+        postgres.executeSql(update);
+        pipeline.waitForSource();
+        // The source next connects to a server that has passed its position.
+        source.pause();
+        postgres.crashAndRestart();
+        if (fault == DatabaseFault.RESTORE) {
+          postgres.restoreDataDirectory();
+        } else {
+          postgres.promoteCopy();
+        }
+        postgres.executeSql("SELECT pg_logical_emit_message(true, 'other', repeat('x', 5000000))");
+        source.resume();
+      }
+      case REWRITE ->
+          postgres.executeSql("ALTER TABLE rates ALTER rate TYPE numeric USING rate + 1");
+      case UNPUBLISHED_UPDATE ->
+          postgres.executeSql(
+              "ALTER PUBLICATION factd_erp DROP TABLE rates; %s; ALTER PUBLICATION factd_erp ADD TABLE rates"
+                  .formatted(update));
+    }
+  }
+
+  private void assertUntouchedRowIsMirrored(DatabaseFault fault) throws Exception {
+    pipeline.waitForSource();
+    String id = Integer.toString(UNTOUCHED_ID);
+    assertThat(pipeline.client.get("rate/" + id).getValue().toStringUtf8())
+        .as("after %s", fault)
+        .isEqualTo(pipeline.postgres.queryMap("SELECT id, rate FROM rates").get(id));
   }
 
   /** Waits for further transactions of the load, and for a later one to reach the topic. */
@@ -142,7 +200,7 @@ class PipelineFaultTest {
         INSERT INTO costs SELECT generate_series(-1, %s), 0;
         INSERT INTO rates SELECT generate_series(0, %s), 1
         """
-            .formatted(2 * PAIR_COUNT - 1, RATE_COUNT - 1));
+            .formatted(2 * PAIR_COUNT - 1, UNTOUCHED_ID));
     List<Definition> definitions = new ArrayList<>();
     definitions.add(Pipeline.createDefinition("marker", "cost/" + MARKER_ID));
     for (int id = 0; id < 2 * PAIR_COUNT; id++) {

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.launcher.JavaProcess;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.Condition;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.Lsns;
 import dev.factd.protocol.SubscribeRequest;
@@ -65,7 +66,7 @@ class PostgresSourceTest extends SourceFixture {
   void updatesDeletesAndKeyChangesAreMirrored() throws Exception {
     createAmounts(5);
     client.put(name + "/gone", copyFromUtf8("1"));
-    try (var _ = startSource(AMOUNT_TABLE)) {
+    try (var _ = startSource(AMOUNT_TABLE, "--snapshot")) {
       long version = client.get(name + "/5").getVersion();
 
       executeAndWait(
@@ -489,13 +490,15 @@ class PostgresSourceTest extends SourceFixture {
     startSource(AMOUNT_TABLE).close();
     assertEvidence(AMOUNT_QUERY);
 
-    // As after a restore of factd.
-    client.putAll(
-        Map.of(
-            name + "/1",
-            copyFromUtf8("0"),
-            SystemKeys.getSourcePositionKey(name),
-            copyFromUtf8(oldLsn)));
+    // As after a restore of factd. The condition makes it a write of the source.
+    String stateKey = SystemKeys.getSourceStateKey(name);
+    client.write(
+        WriteRequest.newBuilder()
+            .addChanges(createPut(name + "/1", "0"))
+            .addChanges(createPut(SystemKeys.getSourcePositionKey(name), oldLsn))
+            .addConditions(
+                Condition.newBuilder().setKey(stateKey).setVersion(readVersion(stateKey)))
+            .build());
 
     try (var _ = startSource(AMOUNT_TABLE)) {
       assertEvidence(AMOUNT_QUERY);

@@ -10,8 +10,10 @@ import dev.factd.cli.common.ExitStatus;
 import dev.factd.client.FactdClient;
 import dev.factd.client.LookupOptions;
 import dev.factd.launcher.JavaProcess;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.Put;
 import dev.factd.protocol.SystemKeys;
 import dev.factd.worker.FactContext;
 import dev.factd.worker.Worker;
@@ -117,6 +119,12 @@ abstract class SourceFixture {
     executeSql(
         "CREATE TABLE @ (id int PRIMARY KEY, amount numeric, note text);"
             + "INSERT INTO @ SELECT generate_series(1, %s), 0".formatted(rowCount));
+  }
+
+  static Change createPut(String key, String value) {
+    return Change.newBuilder()
+        .setPut(Put.newBuilder().setKey(key).setValue(copyFromUtf8(value)))
+        .build();
   }
 
   long readVersion(String key) {

@@ -32,7 +32,7 @@ class HeartbeatTest {
         FactdClient client =
             FactdClient.connect(cluster.getEndpoints().getFirst()).withTimeout(TIMEOUT)) {
       FencedWriter writer = new FencedWriter(client, config);
-      writer.claimSource();
+      writer.claimSource(new ChangeSet());
       Heartbeat heartbeat = new Heartbeat(client, config);
       ChangeSet changes = new ChangeSet();
       heartbeat.addLease(changes, System.nanoTime());

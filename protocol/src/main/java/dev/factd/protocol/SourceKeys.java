@@ -1,8 +1,23 @@
 package dev.factd.protocol;
 
-/** The records of a source that tie its LSN and its heartbeat to one history and time. */
+/** The records by which a source owns its prefixes, and ties its position to one history. */
 public final class SourceKeys {
+  /**
+   * The record with this prefix plus P has the name of the source that owns the prefix P. A write
+   * of such evidence needs a condition on the source's state record.
+   */
+  public static final String OWNER_PREFIX = SystemKeys.PREFIX + "owner/";
+
   private SourceKeys() {}
+
+  public static String getOwnerKey(String prefix) {
+    return OWNER_PREFIX + prefix;
+  }
+
+  /** Its value is a JSON array of the prefixes that the source owns. */
+  public static String getSourcePrefixesKey(String source) {
+    return SystemKeys.SOURCE_PREFIX + source + "/prefixes";
+  }
 
   /** Its value identifies the transaction that commits at the source's position. */
   public static String getSourceCommitKey(String source) {

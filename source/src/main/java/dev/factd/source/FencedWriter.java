@@ -3,7 +3,9 @@ package dev.factd.source;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.factd.client.FactdClient;
+import dev.factd.client.FactdException;
 import dev.factd.protocol.Condition;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.Limits;
@@ -61,8 +63,11 @@ final class FencedWriter {
     this.commitKey = SourceKeys.getSourceCommitKey(config.name);
   }
 
-  /** Fences every earlier write, also one of this instance whose outcome is unknown. */
-  void claimSource() {
+  /**
+   * Fences every earlier write, also one of this instance whose outcome is unknown. That write also
+   * has {@code changes}, which it takes over.
+   */
+  void claimSource(ChangeSet changes) {
     runningWrite = null;
     GetResponse response = client.getAll(List.of(stateKey));
     EvidenceRecord record = response.getRecords(0);
@@ -77,7 +82,10 @@ final class FencedWriter {
             : Math.max(stored.generation() + 1, response.getRevision());
     state = new SourceState(state.instance(), generation, stored.timeline(), stored.schema());
     isStateChanged = false;
-    stateVersion = getRevision(client.compareAndSet(stateKey, record.getVersion(), state.encode()));
+    changes.setValue(stateKey, state.encode());
+    stateVersion =
+        getRevision(
+            client.write(createRequest(changes, record.getVersion()).setMaxHoldMs(0).build()));
     GetResponse records = client.getAll(List.of(positionKey, commitKey));
     lsnVersion = records.getRecords(0).getVersion();
     position =
@@ -129,7 +137,7 @@ final class FencedWriter {
       changes.setValue(stateKey, state.encode());
     }
     WriteRequest.Builder builder =
-        createRequest(changes)
+        createRequest(changes, stateVersion)
             .addConditions(Condition.newBuilder().setKey(positionKey).setVersion(lsnVersion))
             .setKeepsUnchangedVersions(mode != Mode.RELOAD);
     WriteRequest request =
@@ -139,10 +147,23 @@ final class FencedWriter {
             || request.getSerializedSize() > Limits.MAX_REQUEST_BYTES - Limits.MAX_KEY_BYTES;
     CompletableFuture<WriteResponse> response =
         isLarge
-            ? CompletableFuture.completedFuture(client.writeStaged(request))
+            ? CompletableFuture.completedFuture(writeStaged(request))
             : client.async().write(request);
     runningWrite = new RunningWrite(response, newPosition, isStateChanged);
     isStateChanged = false;
+  }
+
+  private WriteResponse writeStaged(WriteRequest request) {
+    try {
+      return client.writeStaged(request);
+    } catch (FactdException e) {
+      if (e.getCode() != ErrorCode.ERROR_CODE_OVERLOADED) {
+        throw e;
+      }
+      // The small writes of a snapshot need no memory for a second copy of the rows.
+      throw new RestartException(
+          "factd has no capacity for a transaction: " + e.getMessage(), true);
+    }
   }
 
   void awaitWrite() throws InterruptedException {
@@ -182,13 +203,13 @@ final class FencedWriter {
     if (isStopping) {
       Heartbeat.addDeletes(changes, config.name);
     }
-    client.write(createRequest(changes).setMaxHoldMs(0).build());
+    client.write(createRequest(changes, stateVersion).setMaxHoldMs(0).build());
   }
 
-  private WriteRequest.Builder createRequest(ChangeSet changes) {
+  private WriteRequest.Builder createRequest(ChangeSet changes, long expectedStateVersion) {
     return WriteRequest.newBuilder()
         .addAllChanges(changes.getChanges())
-        .addConditions(Condition.newBuilder().setKey(stateKey).setVersion(stateVersion));
+        .addConditions(Condition.newBuilder().setKey(stateKey).setVersion(expectedStateVersion));
   }
 
   private static long getRevision(WriteResponse response) {

@@ -3,6 +3,7 @@ package dev.factd.source;
 import dev.factd.client.FactdClient;
 import dev.factd.client.FactdException;
 import dev.factd.client.PermanentException;
+import dev.factd.protocol.ErrorCode;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.sql.SQLException;
@@ -28,15 +29,20 @@ public final class PostgresSource {
   private final FactdClient client;
   private final SourceConfig config;
   private final FencedWriter writer;
+  private final PrefixClaims claims;
   private @Nullable String snapshotCause;
   // A silent server may be waiting for a transaction or scanning, so each timeout doubles it.
   private Duration snapshotTimeout;
 
-  /** With {@code isSnapshotRequested}, it starts with a snapshot although it may not need one. */
+  /**
+   * With {@code isSnapshotRequested}, it starts with a snapshot although it may not need one, and
+   * replaces the records of other clients.
+   */
   public PostgresSource(FactdClient client, SourceConfig config, boolean isSnapshotRequested) {
     this.client = client;
     this.config = config;
     this.writer = new FencedWriter(client, config);
+    this.claims = new PrefixClaims(client, config, writer, isSnapshotRequested);
     this.snapshotTimeout = config.queryTimeout;
     this.snapshotCause = isSnapshotRequested ? "--snapshot is set" : null;
   }
@@ -52,9 +58,15 @@ public final class PostgresSource {
         runSession();
       } catch (FencedException e) {
         throw e;
-      } catch (SourceException | PermanentException e) {
+      } catch (SourceException e) {
         reportError(e, true);
         throw e;
+      } catch (PermanentException e) {
+        reportError(e, true);
+        // The exit status of a conflict is that of a fenced instance.
+        throw e.getCode() == ErrorCode.ERROR_CODE_FAILED_PRECONDITION
+            ? new SourceException("factd refuses the source: " + e.getMessage())
+            : e;
       } catch (RestartException e) {
         if (e.needsSnapshot()) {
           snapshotCause = e.getMessage();
@@ -93,7 +105,7 @@ public final class PostgresSource {
     catalog.checkServer();
     List<SourceTable> tables = catalog.publishTables();
     try (Database replication = Database.connectForReplication(config)) {
-      writer.claimSource();
+      claims.claimSource();
       ReplicationSlot slot = new ReplicationSlot(control, replication, config);
       SourceSession session = new SourceSession(client, config, writer, catalog, slot);
       ensureSnapshot(session, tables);

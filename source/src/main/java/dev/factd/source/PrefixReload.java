@@ -28,7 +28,10 @@ final class PrefixReload {
   private ChangeSet chunk = new ChangeSet();
   private boolean hasOldRecords;
 
-  /** {@code position} is the source's until the reload has finished. */
+  /**
+   * {@code position} is the source's until the reload has finished. {@code description} must end
+   * with "source NAME", by which the nodes recognize the source's guards.
+   */
   PrefixReload(FactdClient client, FencedWriter writer, String description, Position position) {
     this.client = client;
     this.writer = writer;
@@ -43,7 +46,7 @@ final class PrefixReload {
     }
     flushChunk();
     // A new version makes the readers STALE. Its equal value later spares their functions a run.
-    for (Iterator<EvidenceRecord> records = scanPrefixes(prefixes); records.hasNext(); ) {
+    for (Iterator<EvidenceRecord> records = scanPrefixes(client, prefixes); records.hasNext(); ) {
       EvidenceRecord record = records.next();
       if (findPrefix(prefixes, record.getKey()) != null) {
         hasOldRecords = true;
@@ -75,7 +78,7 @@ final class PrefixReload {
     flushChunk();
     Collection<String> prefixes = startRevisions.keySet();
     if (hasOldRecords) {
-      for (Iterator<EvidenceRecord> records = scanPrefixes(prefixes); records.hasNext(); ) {
+      for (Iterator<EvidenceRecord> records = scanPrefixes(client, prefixes); records.hasNext(); ) {
         EvidenceRecord record = records.next();
         String prefix = findPrefix(prefixes, record.getKey());
         if (prefix != null
@@ -107,11 +110,11 @@ final class PrefixReload {
   }
 
   /** A scan visits all evidence whatever its prefix, so one serves all prefixes. */
-  private Iterator<EvidenceRecord> scanPrefixes(Collection<String> prefixes) {
+  static Iterator<EvidenceRecord> scanPrefixes(FactdClient client, Collection<String> prefixes) {
     return client.scanEvidence(prefixes.stream().reduce(Strings::commonPrefix).orElseThrow());
   }
 
-  private static @Nullable String findPrefix(Collection<String> prefixes, String key) {
+  static @Nullable String findPrefix(Collection<String> prefixes, String key) {
     for (String prefix : prefixes) {
       if (key.startsWith(prefix)) {
         return prefix;

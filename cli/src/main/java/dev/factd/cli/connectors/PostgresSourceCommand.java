@@ -26,7 +26,8 @@ final class PostgresSourceCommand extends ConnectorCommand {
 
   @Option(
       names = "--snapshot",
-      description = "Start with a new snapshot, which skips the transactions that are pending.")
+      description =
+          "Start with a new snapshot, which replaces all records with the tables' prefixes.")
   private boolean isSnapshotRequested;
 
   @Override

@@ -11,27 +11,39 @@ import dev.factd.protocol.SourceKeys;
 import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
+import dev.factd.source.PrefixClaims;
+import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "remove", description = "Forget a source that has stopped. Its evidence stays.")
+@Command(
+    name = "remove",
+    description =
+        "Forget a source that has stopped. Its evidence stays, and any client may change it.")
 final class SourceRemoveCommand extends ClientCommand {
   @Parameters(paramLabel = "SOURCE")
   private String source = "";
 
   @Override
-  protected int execute(FactdClient client) {
+  protected int execute(FactdClient client) throws IOException {
     String stateKey = SystemKeys.getSourceStateKey(source);
-    if (client.get(stateKey).getVersion() == 0) {
+    long stateVersion = client.get(stateKey).getVersion();
+    if (stateVersion == 0) {
       throw new CommandException(ExitStatus.NOT_FOUND, "Source " + source + " does not exist.");
     }
     WriteRequest.Builder request =
         WriteRequest.newBuilder()
-            .addConditions(Condition.newBuilder().setKey(SystemKeys.getSourceHeartbeatKey(source)));
+            .addConditions(Condition.newBuilder().setKey(SystemKeys.getSourceHeartbeatKey(source)))
+            .addConditions(Condition.newBuilder().setKey(stateKey).setVersion(stateVersion));
+    for (String prefix : PrefixClaims.readPrefixes(client, source)) {
+      request.addChanges(Change.newBuilder().setDeleteEvidence(SourceKeys.getOwnerKey(prefix)));
+    }
     for (String key :
         List.of(
             stateKey,
+            SourceKeys.getSourcePrefixesKey(source),
+            SourceKeys.getSourceLeaseKey(source),
             SystemKeys.getSourcePositionKey(source),
             SourceKeys.getSourceCommitKey(source),
             SystemKeys.getSourceLsnKey(source),

@@ -9,6 +9,8 @@ import dev.factd.cli.common.ShutdownAction;
 import dev.factd.cli.common.Text;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.EvidenceRecord;
+import dev.factd.protocol.SourceKeys;
+import dev.factd.protocol.SystemKeys;
 import dev.factd.raft.storage.DurableFiles;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
@@ -107,7 +109,9 @@ public final class ExportCommand extends ClientCommand {
       RowWriter rows = new RowWriter(output, format, Columns.EVIDENCE);
       long recordCount =
           copyRecords(
-              Iterators.filter(client.scanEvidence(prefix), this::isPermanent),
+              Iterators.filter(
+                  client.scanEvidence(prefix),
+                  record -> !isSourceState(record) && isPermanent(record)),
               rows::writeEvidence);
       if (expiringCount > 0) {
         printDiagnostic(
@@ -118,6 +122,12 @@ public final class ExportCommand extends ClientCommand {
     }
     RowWriter rows = new RowWriter(output, format, Columns.DEFINITION);
     return copyRecords(client.scanDefinitions(prefix), rows::writeDefinition);
+  }
+
+  /** An export is no snapshot, so an imported position might be ahead of the imported rows. */
+  private static boolean isSourceState(EvidenceRecord record) {
+    return record.getKey().startsWith(SystemKeys.SOURCE_PREFIX)
+        || record.getKey().startsWith(SourceKeys.OWNER_PREFIX);
   }
 
   /** An import would make an expiring record permanent, and its dependents VALID without a feed. */

@@ -70,6 +70,7 @@ final class ClientWrites {
       Cancellation cancellation,
       Supplier<CompletableFuture<?>> precondition) {
     Requests.checkWrite(request);
+    PrefixOwnership.checkChanges(member.getEvidence(), request, request.getChangesList());
     LoggedWrite write = FlatChange.encodeWrite(request);
     prefetchRecords(List.of(write));
     StageAdmission.Submitter submitter =
@@ -133,6 +134,7 @@ final class ClientWrites {
         Requests.checkWrite(request);
         Requests.require(
             NodeApi.isEvidenceWrite(request), "a change is no put or delete of evidence");
+        PrefixOwnership.checkChanges(member.getEvidence(), request, request.getChangesList());
         batch.addWrite(
             writes.get(index), requestBytes, memoryLimits.reserveWrite(request, writes.get(index)));
       } catch (RequestException e) {

@@ -18,11 +18,13 @@ import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Put;
+import dev.factd.protocol.SourceKeys;
 import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses, with OVERLOADED, the writes and defines whose bytes do not fit. Thread-safe. */
@@ -31,6 +33,7 @@ final class MemoryLimits {
   private static final int RESERVED_TOMBSTONE_COUNT = 4 * Limits.MAX_BATCH_COUNT;
   // The versions and lengths in a record, and its slots in the hash tables.
   private static final int RECORD_OVERHEAD_BYTES = 16;
+  private static final int MAX_SOURCE_RECORD_BYTES = 512;
   private static final MemorySize SLOT_SIZE = MemorySize.ofOffHeap(64);
   // While a stage applies: its StagedChangeList, the lists of its hashes, and a queued tombstone.
   private static final int STAGED_CHANGE_HEAP_BYTES = 64;
@@ -118,14 +121,26 @@ final class MemoryLimits {
         MemoryLevel.NEW_DATA);
   }
 
+  /** A source needs its own small records to apply the deletes that may end a shortage. */
+  private static MemoryLevel selectNewRecordLevel(Put put) {
+    String key = put.getKey();
+    if (!key.startsWith(SystemKeys.PREFIX)) {
+      return MemoryLevel.NEW_DATA;
+    }
+    if (key.startsWith(SystemKeys.STAGE_PREFIX)) {
+      return MemoryLevel.STAGE_PART;
+    }
+    return put.getSerializedSize() <= MAX_SOURCE_RECORD_BYTES
+            && Stream.of(SystemKeys.SOURCE_PREFIX, SystemKeys.GUARD_PREFIX, SourceKeys.OWNER_PREFIX)
+                .anyMatch(key::startsWith)
+        ? MemoryLevel.VARIATION
+        : MemoryLevel.NEW_DATA;
+  }
+
   private void addPut(Growth growth, Put put, long hash) {
     RootRecord row = evidence.getRecord(hash);
     if (row == null || row.isDeleted()) {
-      growth.addRecord(
-          put.getSerializedSize(),
-          put.getKey().startsWith(SystemKeys.STAGE_PREFIX)
-              ? MemoryLevel.STAGE_PART
-              : MemoryLevel.NEW_DATA);
+      growth.addRecord(put.getSerializedSize(), selectNewRecordLevel(put));
       return;
     }
     int keyBytes = row.key().size() + RECORD_OVERHEAD_BYTES;

@@ -133,6 +133,12 @@ final class StageAdmission {
       logged.getStageBuilder().setId(unusedStageId);
       return new Publication(write.toBuilder().setRequest(logged).build(), new Growth());
     }
+    try {
+      PrefixOwnership.checkChanges(member.getEvidence(), request, changes);
+    } catch (RequestException e) {
+      deleteParts(request.getStage().getId(), null);
+      throw e;
+    }
     memoryLimits.addStagedChanges(growth, changes);
     logged
         .addAllConditions(partConditions)

@@ -2,24 +2,33 @@ package dev.factd.core.root;
 
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.SourceKeys;
 import dev.factd.protocol.SystemKeys;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The guards, sources and define-on-read prefixes among the evidence records, which a hash table
- * cannot list by prefix. The node loop writes it.
+ * The guards, sources, owners and define-on-read prefixes among the evidence records, which a hash
+ * table cannot list by prefix. The node loop writes it.
  */
 public final class SystemRecordIndex {
   private static final ByteString SYSTEM_PREFIX = ByteString.copyFromUtf8(SystemKeys.PREFIX);
 
   private final NavigableSet<String> guardedPrefixes = new ConcurrentSkipListSet<>();
   private final NavigableSet<String> definablePrefixes = new ConcurrentSkipListSet<>();
+  private final NavigableMap<String, String> ownersByPrefix = new ConcurrentSkipListMap<>();
   private final NavigableSet<String> sourceNames = new TreeSet<>();
   // The guards that the revision being applied deletes.
   private final Set<String> endingGuards = new HashSet<>();
@@ -44,6 +53,35 @@ public final class SystemRecordIndex {
   /** Returns the revision that last enabled define on read, or 0. Any thread may call it. */
   public long getDefinableRevision() {
     return definableRevision;
+  }
+
+  /** Any thread may call it. */
+  public boolean hasOwner() {
+    return !ownersByPrefix.isEmpty();
+  }
+
+  /** Returns the owned prefixes of {@code key}, each with its source. Any thread may call it. */
+  public List<Map.Entry<String, String>> listOwners(String key) {
+    List<Map.Entry<String, String>> owners = new ArrayList<>(0);
+    Map.Entry<String, String> candidate = ownersByPrefix.floorEntry(key);
+    while (candidate != null) {
+      if (key.startsWith(candidate.getKey())) {
+        owners.add(candidate);
+        candidate = ownersByPrefix.lowerEntry(candidate.getKey());
+      } else {
+        candidate = ownersByPrefix.floorEntry(Strings.commonPrefix(candidate.getKey(), key));
+      }
+    }
+    return owners;
+  }
+
+  /** Like {@link #listOwners}, and adds the owned prefixes that extend {@code prefix}. */
+  public List<Map.Entry<String, String>> listOverlappingOwners(String prefix) {
+    return Stream.concat(
+            listOwners(prefix).stream(),
+            ownersByPrefix.tailMap(prefix, false).entrySet().stream()
+                .takeWhile(owner -> owner.getKey().startsWith(prefix)))
+        .toList();
   }
 
   private static @Nullable String findPrefix(NavigableSet<String> prefixes, String key) {
@@ -96,6 +134,14 @@ public final class SystemRecordIndex {
       } else {
         definablePrefixes.add(prefix);
         definableRevision = Math.max(definableRevision, record.version());
+      }
+    } else if (key.startsWith(SourceKeys.OWNER_PREFIX)) {
+      String prefix = key.substring(SourceKeys.OWNER_PREFIX.length());
+      // A longer value names no source, and would only take heap.
+      if (record.isDeleted() || record.value().size() > Limits.MAX_KEY_BYTES) {
+        ownersByPrefix.remove(prefix);
+      } else {
+        ownersByPrefix.put(prefix, record.value().toStringUtf8());
       }
     } else if (key.startsWith(SystemKeys.SOURCE_PREFIX)) {
       String suffix = key.substring(SystemKeys.SOURCE_PREFIX.length());

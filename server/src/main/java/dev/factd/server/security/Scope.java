@@ -3,6 +3,7 @@ package dev.factd.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import dev.factd.protocol.SourceKeys;
 import dev.factd.protocol.SystemKeys;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The limits of a token. An empty list is no limit. They are part of the token's text, as in {@code
@@ -56,14 +58,14 @@ record Scope(List<String> prefixes, List<String> functions, List<String> subscri
     return prefixes.isEmpty() || prefixes.stream().anyMatch(key::startsWith);
   }
 
-  /** A prefix includes its guards. */
+  /** A prefix includes its guards and its owner records. */
   boolean includesEvidenceKey(String key) {
     return includesKey(key)
-        || (key.startsWith(SystemKeys.GUARD_PREFIX)
-            && includesKey(key.substring(SystemKeys.GUARD_PREFIX.length())));
+        || Stream.of(SystemKeys.GUARD_PREFIX, SourceKeys.OWNER_PREFIX)
+            .anyMatch(kind -> key.startsWith(kind) && includesKey(key.substring(kind.length())));
   }
 
-  /** Returns the prefixes of the keys for which {@link #includesEvidenceKey} holds. */
+  /** Returns the prefixes of the keys that a staged write may change. */
   List<String> listEvidencePrefixes() {
     List<String> all = new ArrayList<>(prefixes);
     prefixes.forEach(prefix -> all.add(SystemKeys.getGuardKey(prefix)));

@@ -62,6 +62,18 @@ class MemoryAdmissionTest {
   }
 
   @Test
+  void sourceCanCreateItsOwnRecordsInAShortage() {
+    try (TestCluster context = new TestCluster(1)) {
+      fillNodes(context, 3, 0.78);
+
+      assertThatThrownBy(() -> context.waitFor(startPuts(context, 0, 0, 1, 1)))
+          .hasMessageContaining("short of memory");
+      context.putEvidence("factd/source/erp/heartbeat", 1);
+      context.putEvidence("factd/guard/cost/", 1);
+    }
+  }
+
+  @Test
   void writesWithinOneHeartbeatShareTheFreeMemory() {
     try (TestCluster context = new TestCluster(2)) {
       limitMemory(context, 3, 4_000_000);
