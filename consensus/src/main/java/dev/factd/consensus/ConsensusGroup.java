@@ -1,6 +1,7 @@
 package dev.factd.consensus;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One node's replica of a replicated log. Methods do not block, and any thread may call them. */
@@ -39,6 +40,12 @@ public interface ConsensusGroup {
 
   /** Returns what recovery waits for, or an empty string if the replica has caught up. */
   String describeRecovery();
+
+  /**
+   * Returns whether the replica has caught up, or waits for nothing but the nodes that pass {@code
+   * isSilent}. It is false while the replica loads, or is known to lack a committed entry.
+   */
+  boolean waitsOnlyFor(IntPredicate isSilent);
 
   /**
    * Hands leadership to the first of {@code candidateIds} that is a voter and has caught up, and to

@@ -70,6 +70,10 @@ final class FieldReader {
     return new SnapshotInfo(getPosition(), getMembership(), getLong(), getLong());
   }
 
+  boolean hasRemainder() {
+    return buffer.hasRemaining();
+  }
+
   ByteBuffer getRemainder() {
     return buffer.slice();
   }

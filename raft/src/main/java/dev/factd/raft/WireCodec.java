@@ -1,5 +1,6 @@
 package dev.factd.raft;
 
+import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.raft.RaftMessage;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
@@ -161,7 +162,8 @@ final class WireCodec {
               .putFlag(reply.isRestored())
               .putFlag(reply.isLogOlder())
               .putFlag(reply.awaitsAdmission())
-              .putNodeIds(reply.fencedNodes());
+              .putNodeIds(reply.fencedNodes())
+              .putPosition(reply.committed());
       case ChunkMessage.Request request ->
           Type.CHUNK_REQUEST
               .writeTo(output)
@@ -213,7 +215,9 @@ final class WireCodec {
               input.getFlag(),
               input.getFlag(),
               input.getFlag(),
-              Set.copyOf(input.getNodeIds()));
+              Set.copyOf(input.getNodeIds()),
+              // Release 0.6.0 neither writes nor reads this field.
+              input.hasRemainder() ? input.getPosition() : LogPosition.EMPTY);
       case CHUNK_REQUEST ->
           new ChunkMessage.Request(
               input.getLong(), input.getLong(), input.getLong(), input.getInt());

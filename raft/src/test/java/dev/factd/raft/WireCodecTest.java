@@ -14,6 +14,7 @@ import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.rejoin.ReplicaState;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.zip.CRC32C;
@@ -43,6 +44,18 @@ class WireCodecTest {
   }
 
   @Test
+  void positionReplyWithoutItsLastFieldNamesNoCommit() throws ProtocolException {
+    PositionReply reply = PositionReply.createEmpty(5);
+    byte[] encoded = WireCodec.encodeMessage(9, reply);
+    byte[] bytes = Arrays.copyOf(encoded, encoded.length - 2 * Long.BYTES);
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
+    ByteBuffer.wrap(bytes).putInt((int) checksum.getValue());
+
+    assertThat(WireCodec.decodeMessage(bytes).message()).isEqualTo(reply);
+  }
+
+  @Test
   void messagesAreDecodedUnlessDamaged() throws ProtocolException {
     ReplicaState state = new ReplicaState(3, true, POSITION, MEMBERSHIP, Set.of(5));
     for (Object message :
@@ -63,8 +76,8 @@ class WireCodecTest {
             new RaftMessage.TimeoutNow(1),
             new RaftMessage.SnapshotOffer(1, 2, new SnapshotInfo(POSITION, MEMBERSHIP, 3, -4)),
             new PositionQuery(-1, Set.of(2)),
-            new PositionReply(-1, state, true, false, true, false, Set.of(6)),
-            new PositionReply(-1, state, false, false, true, true, Set.of()),
+            new PositionReply(-1, state, true, false, true, false, Set.of(6), POSITION),
+            new PositionReply(-1, state, false, false, true, true, Set.of(), LogPosition.EMPTY),
             new ChunkMessage.Request(1, 2, 3, 4),
             new ChunkMessage.Response(1, ByteBuffer.wrap(new byte[] {1, 2})))) {
       byte[] bytes = WireCodec.encodeMessage(9, message);

@@ -20,6 +20,9 @@ final class Follower {
   /** The newest commit of the current leader. Its notice may overtake its entry. */
   private LogPosition announcedCommit = LogPosition.EMPTY;
 
+  /** The newest commit of any leader. */
+  private LogPosition highestCommit = LogPosition.EMPTY;
+
   /** The last offer, while a download runs. */
   private @Nullable SnapshotOffer pendingOffer;
 
@@ -56,7 +59,12 @@ final class Follower {
     }
   }
 
+  LogPosition getHighestCommit() {
+    return highestCommit;
+  }
+
   void learnCommit(LogPosition committed) {
+    highestCommit = LogPosition.max(highestCommit, committed);
     announcedCommit = LogPosition.max(announcedCommit, committed);
     if (committed.index() > log.getCommitIndex() && log.containsPosition(committed)) {
       log.commitThrough(committed.index());
@@ -124,6 +132,7 @@ final class Follower {
           senderId,
           new AppendRequest(offer.term(), offer.sequence(), position, List.of(), position.index()));
     } else if (acceptLeader(senderId, offer.term(), position.index(), false)) {
+      highestCommit = LogPosition.max(highestCommit, position);
       if (pendingOffer == null) {
         state.output.downloadSnapshot(senderId, offer.snapshot());
       }

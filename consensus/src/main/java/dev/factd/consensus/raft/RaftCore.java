@@ -360,6 +360,11 @@ public final class RaftCore {
     return log.getCommitIndex();
   }
 
+  /** Returns the newest entry that is known to be committed. The log may lack it. */
+  public LogPosition getCommittedPosition() {
+    return LogPosition.max(log.getPosition(log.getCommitIndex()), follower.getHighestCommit());
+  }
+
   /** Returns the last committed index that every member has, as far as this replica knows. */
   public long getReplicatedIndex() {
     return state.replicatedIndex;

@@ -13,6 +13,7 @@ import java.util.Set;
  * @param isLogOlder whether {@code state} has the known members' position, which the log lacks
  * @param awaitsAdmission whether the sender has not been restored since its data directory was new
  * @param fencedNodes the nodes whose requests the sender refuses
+ * @param committed the newest entry that the sender knows to be committed. Its log may lack it.
  */
 public record PositionReply(
     long queryId,
@@ -21,11 +22,13 @@ public record PositionReply(
     boolean isRestored,
     boolean isLogOlder,
     boolean awaitsAdmission,
-    Set<Integer> fencedNodes) {
+    Set<Integer> fencedNodes,
+    LogPosition committed) {
   /** Returns the reply of a node that has set its replica aside, and counts as a lost disk. */
   public static PositionReply createEmpty(long queryId) {
     Membership membership = new Membership(new Members(List.of(), List.of()), List.of());
     ReplicaState state = new ReplicaState(0, false, LogPosition.EMPTY, membership, Set.of());
-    return new PositionReply(queryId, state, true, false, false, false, Set.of());
+    return new PositionReply(
+        queryId, state, true, false, false, false, Set.of(), LogPosition.EMPTY);
   }
 }

@@ -48,6 +48,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A replica that has left the group is deleted, and may be opened again. It then no longer has
  * the entries that replaced its old configuration. So a replica whose log is older than the members
  * that it was opened with reports those members and their position instead of its own.
+ *
+ * <p>A later round lowers the bound if its only holder has lost its disk, but never below that
+ * position or a {@link KnownCommit}. The group then stops until a disk returns or an operator acts.
  */
 public final class Rejoin {
   /**
@@ -66,7 +69,7 @@ public final class Rejoin {
   static final int FOUNDING_TIMEOUT_TICKS = 120;
 
   private static final String LOST_ENTRIES_DESCRIPTION =
-      "most replicas lack log entries that the layout names; put their current disks back, or see --force-members";
+      "most replicas lack log entries that the layout names or a leader has announced; put their current disks back, or see --force-members";
 
   /** Only makes a node send a message, which tells whether it has stored this incarnation. */
   private static final PositionQuery PROBE = new PositionQuery(Long.MIN_VALUE, Set.of());
@@ -74,6 +77,11 @@ public final class Rejoin {
   /** The replica and its network. No method calls back into {@link Rejoin}. */
   public interface Host {
     ReplicaState readState();
+
+    /** Returns the newest commit that this process has made or that a leader has announced. */
+    default LogPosition getCommittedPosition() {
+      return LogPosition.EMPTY;
+    }
 
     /** Raises the replica's term to {@code term}, as a follower, if it is lower. */
     void adoptTerm(long term);
@@ -114,6 +122,7 @@ public final class Rejoin {
   private final Host host;
   private final Set<Integer> contacts = new TreeSet<>();
   private final Set<Integer> emptyNodes = new TreeSet<>();
+  private final KnownCommit knownCommit = new KnownCommit();
 
   /** For each fenced node, the id of the query whose reply lifts the fence. */
   private final Map<Integer, Long> fences = new TreeMap<>();
@@ -137,6 +146,9 @@ public final class Rejoin {
 
   /** Whether most of {@code knownMembers} lack the entry that they committed, so a disk is old. */
   private boolean isKnownEntryLost;
+
+  /** A committed entry that no voter's log had in the last complete round. */
+  private @Nullable LogPosition lostCommit;
 
   private @Nullable LogPosition firstLeaderPosition;
 
@@ -243,7 +255,8 @@ public final class Rejoin {
         isRestored(),
         isLogOlder(),
         awaitsAdmission(),
-        Set.copyOf(fences.keySet()));
+        Set.copyOf(fences.keySet()),
+        findRequiredCommit(host.readState().term()));
   }
 
   public void onReply(int senderId, PositionReply reply) {
@@ -271,6 +284,9 @@ public final class Rejoin {
           previousRound = null;
         }
         newestState = state;
+      }
+      if (newestState.membership().listAllVoters().contains(senderId)) {
+        knownCommit.recordCommit(reply.committed());
       }
       evaluateRound();
     }
@@ -351,6 +367,12 @@ public final class Rejoin {
       if (lastAdmissionWait != null && awaitsAdmission()) {
         return lastAdmissionWait.description();
       }
+      if (lostCommit != null && !isRestored()) {
+        return "no voter has the acknowledged entry "
+            + lostCommit.index()
+            + ": "
+            + LOST_ENTRIES_DESCRIPTION;
+      }
       LogPosition target = getCatchUpTarget();
       if (target != null) {
         return "catching up to log index " + target.index();
@@ -369,9 +391,35 @@ public final class Rejoin {
           + listAwaitedParticipants()
           + ", which --force-members lists; start them with the same list, or correct the list on all nodes";
     }
+    return findRoundWait().description();
+  }
+
+  /** A log that is known to lack an entry waits for that entry too, so it has no such wait. */
+  public PeerWait findPeerWait() {
+    ReplicaState state = host.readState();
+    if (lowerBound != null) {
+      return isRestored() && state.lastEntry().isAtLeast(findRequiredCommit(state.term()))
+          ? new PeerWait(Set.of(), state.membership().listAllVoters())
+          : PeerWait.NONE;
+    }
+    if (isLogOlder() || !state.lastEntry().isAtLeast(findRequiredCommit(newestState.term()))) {
+      return PeerWait.NONE;
+    }
+    if (isForced()) {
+      return new PeerWait(listAwaitedParticipants(), Set.of());
+    }
+    return new PeerWait(round.listSilentNodes(findRoundWait().nodeIds()), Set.of());
+  }
+
+  private Wait findRoundWait() {
     Set<Integer> silentVoters = round.listSilentNodes(newestState.membership().listAllVoters());
     Wait wait = round.isSufficient(newestState.membership(), silentVoters) ? findWait() : null;
-    return wait != null ? wait.description() : describeSilentNodes(silentVoters);
+    return wait != null ? wait : new Wait(describeSilentNodes(silentVoters), silentVoters);
+  }
+
+  private LogPosition findRequiredCommit(long term) {
+    knownCommit.recordCommit(host.getCommittedPosition());
+    return override.isActive() ? LogPosition.EMPTY : knownCommit.getRequiredPosition(term);
   }
 
   private static String describeSilentNodes(Set<Integer> nodeIds) {
@@ -733,6 +781,7 @@ public final class Rejoin {
     long term = Math.max(Math.max(recoveryTerm, takeover.term()), readKnownState().term());
     boolean isOlderLogTrusted = isOlderLogTrusted();
     LogPosition position = isOlderLogTrusted ? LogPosition.EMPTY : getKnownPosition();
+    LogPosition newestEntry = host.readState().lastEntry();
     for (QueryRound completedRound : rounds) {
       // The partner may have elected the survivor again, although no log makes it a voter yet.
       PositionReply partnerReply = completedRound.getReplies().get(takeover.partnerId());
@@ -744,12 +793,17 @@ public final class Rejoin {
         PositionReply reply = completedRound.getReplies().get(voter);
         if (reply != null) {
           term = Math.max(term, reply.state().term());
+          if (!reply.isLogOlder()) {
+            newestEntry = LogPosition.max(newestEntry, reply.state().lastEntry());
+          }
           if (!(isOlderLogTrusted && reply.isLogOlder() && lacksKnownEntry(reply))) {
             position = LogPosition.max(position, reply.state().lastEntry());
           }
         }
       }
     }
+    position = LogPosition.max(position, findRequiredCommit(term));
+    lostCommit = newestEntry.isAtLeast(position) ? null : position;
     if (lowerBound == null) {
       host.finalizeIncarnation();
       lowerBound = new RecoveryLowerBound(term, position, membership);

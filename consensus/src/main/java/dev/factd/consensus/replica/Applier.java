@@ -91,6 +91,7 @@ final class Applier {
   boolean applyCommittedEntries(RejoinDriver rejoin) {
     reportLeaderStop();
     if (isWaitingForSnapshot) {
+      rejoin.clearPeerWait();
       return false;
     }
     List<Entry> entries = core.takeCommittedEntries(BATCH_BYTES);
@@ -105,6 +106,11 @@ final class Applier {
     }
     if (!isCaughtUp) {
       rejoin.publishDescription();
+      if (position.index() < core.getCommitIndex()) {
+        rejoin.clearPeerWait();
+      } else {
+        rejoin.publishPeerWait();
+      }
     }
     return !entries.isEmpty() && position.index() < core.getCommitIndex();
   }

@@ -6,6 +6,7 @@ import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.consensus.Takeover;
 import dev.factd.consensus.raft.RaftCore;
 import dev.factd.consensus.raft.RejoinRule;
+import dev.factd.consensus.rejoin.PeerWait;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.rejoin.Rejoin;
@@ -37,6 +38,7 @@ final class RejoinDriver implements RejoinRule, Rejoin.Host {
   private Rejoin rejoin;
 
   private volatile String description = "loading the snapshot";
+  private volatile PeerWait peerWait = PeerWait.NONE;
   private String loggedDescription = "";
   private long tickCount;
   private boolean isTickScheduled;
@@ -75,6 +77,20 @@ final class RejoinDriver implements RejoinRule, Rejoin.Host {
   /** Any thread may call it. */
   String getDescription() {
     return description;
+  }
+
+  /** Any thread may call it. */
+  PeerWait getPeerWait() {
+    return peerWait;
+  }
+
+  /** The replica has loaded and applied all that it can, so only other nodes can delay it. */
+  void publishPeerWait() {
+    peerWait = rejoin.findPeerWait();
+  }
+
+  void clearPeerWait() {
+    peerWait = PeerWait.NONE;
   }
 
   void publishDescription() {
@@ -182,6 +198,11 @@ final class RejoinDriver implements RejoinRule, Rejoin.Host {
   @Override
   public ReplicaState readState() {
     return core.readState();
+  }
+
+  @Override
+  public LogPosition getCommittedPosition() {
+    return core.getCommittedPosition();
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,6 +172,13 @@ public final class Replica implements ConsensusGroup {
       return isStopped ? "stopped" : "loading the log and the snapshot";
     }
     return current.applier.isCaughtUp() ? "" : current.rejoin.getDescription();
+  }
+
+  @Override
+  public boolean waitsOnlyFor(IntPredicate isSilent) {
+    ReplicaDriver current = findDriver();
+    return current != null
+        && (current.applier.isCaughtUp() || current.rejoin.getPeerWait().isCausedBy(isSilent));
   }
 
   @Override

@@ -152,7 +152,8 @@ final class SimulatedReplica implements Rejoin.Host {
         reply.isRestored() || defect == Defect.COUNTS_UNRESTORED_REPLIES,
         reply.isLogOlder(),
         reply.awaitsAdmission(),
-        reply.fencedNodes());
+        reply.fencedNodes(),
+        reply.committed());
   }
 
   private void handleVoteRequest(int candidateId, VoteRequest request) {

@@ -120,10 +120,7 @@ final class Member implements ShardHost, RootListener {
     this.health = new HealthMonitor(this, environment, router);
     this.voterStatus =
         new VoterStatus(
-            config.nodeId(),
-            directory,
-            shard -> getLocalStore(shard) != null,
-            id -> failureDetector.getHealth(id).isSilent());
+            config.nodeId(), directory, shards, id -> failureDetector.getHealth(id).isSilent());
     this.diskTrusts = new DiskTrusts(this);
     this.controller = new LayoutController(root, directory, failureDetector, memory.reports);
     this.replicas =

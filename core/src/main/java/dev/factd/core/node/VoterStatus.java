@@ -1,8 +1,10 @@
 package dev.factd.core.node;
 
+import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.ShardFounding;
 import dev.factd.core.root.LeaderDirectory;
+import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.Placement;
@@ -22,7 +24,7 @@ final class VoterStatus {
 
   private final int nodeId;
   private final LeaderDirectory directory;
-  private final IntPredicate hasCaughtUp;
+  private final LocalShards shards;
   private final IntPredicate isSilent;
   private boolean hasServed;
   private ClusterLayout checkedLayout = ClusterLayout.getDefaultInstance();
@@ -33,15 +35,12 @@ final class VoterStatus {
   /** Whether all leaders have named this node as a voter since its start or last absence. */
   private boolean isConfirmed;
 
-  /**
-   * {@code hasCaughtUp} tests this node's replica of a shard, and {@code isSilent} another node.
-   */
-  VoterStatus(
-      int nodeId, LeaderDirectory directory, IntPredicate hasCaughtUp, IntPredicate isSilent) {
+  /** {@code isSilent} tests another node. */
+  VoterStatus(int nodeId, LeaderDirectory directory, LocalShards shards, IntPredicate isSilent) {
     this.isSilent = isSilent;
     this.nodeId = nodeId;
     this.directory = directory;
-    this.hasCaughtUp = hasCaughtUp;
+    this.shards = shards;
   }
 
   /** Call it on each tick in which the node passes barriers. */
@@ -77,11 +76,23 @@ final class VoterStatus {
     return !layout.getVotersList().contains(nodeId) || isVoter(LeaderDirectory.ROOT_GROUP);
   }
 
-  /** Such a shard is down wherever a client asks, so it must not take the others out of service. */
+  /**
+   * Such a shard is down wherever a client asks, so it must not take the others out of service. But
+   * beside a demoted node, a shard also has no leader because this replica has not caught up.
+   */
   private boolean isWaitingForSilentNode(ClusterLayout layout, int shard) {
+    IntPredicate isSilentMember = id -> !Layouts.isFormerNode(layout, id) && isSilent.test(id);
+    ShardReplica replica = shards.getReplica(shard);
+    ConsensusGroup group = replica == null ? null : replica.findGroup();
     return directory.getLeadership(LeaderDirectory.getGroupId(shard)) == null
-        && Layouts.listHosts(layout.getShards(shard)).stream()
-            .anyMatch(id -> !Layouts.isFormerNode(layout, id) && isSilent.test(id));
+        && Layouts.listHosts(layout.getShards(shard)).stream().anyMatch(isSilentMember::test)
+        && group != null
+        && group.waitsOnlyFor(isSilentMember);
+  }
+
+  private boolean hasCaughtUp(int shard) {
+    ShardReplica replica = shards.getReplica(shard);
+    return replica != null && replica.getStore() != null;
   }
 
   /**
@@ -95,14 +106,14 @@ final class VoterStatus {
     if (!placement.getReplicasList().contains(nodeId)) {
       return isConfirmed
           || !Layouts.listHosts(placement).contains(nodeId)
-          || hasCaughtUp.test(shard)
+          || hasCaughtUp(shard)
           || (leadership != null && !leadership.getVotersList().contains(nodeId));
     }
     if (isVoter(groupId)) {
       boolean isPending = shard >= Layouts.getShardMap(layout).shardCount();
       return isPending
-          ? isConfirmed || hasCaughtUp.test(shard)
-          : ShardFounding.isFounded(placement) && hasCaughtUp.test(shard);
+          ? isConfirmed || hasCaughtUp(shard)
+          : ShardFounding.isFounded(placement) && hasCaughtUp(shard);
     }
     // The source of a move has no vote from the move's last step until the next layout.
     return isConfirmed

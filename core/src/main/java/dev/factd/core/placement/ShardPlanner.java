@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 
@@ -50,6 +51,7 @@ final class ShardPlanner {
     // A shard without a leader cannot change its members.
     List<Integer> shards = observation.shardReports().keySet().stream().sorted().toList();
     shards.forEach(this::advanceMove);
+    forEachIdleShard(shards, this::recordDemotion);
     forEachIdleShard(shards, this::repairShard);
     if (!isRepairWaiting) {
       forEachIdleShard(shards, this::improveShard);
@@ -102,6 +104,22 @@ final class ShardPlanner {
         findBestMove(shard, target, nodeId).ifPresent(move -> startMove(shard, move));
         return;
       }
+    }
+  }
+
+  /**
+   * Records the entry that has demoted a replica. That replica misses all later entries, so its log
+   * must never count as current, even if the voters lose their disks.
+   */
+  private void recordDemotion(int shard) {
+    Placement placement = placements.get(shard);
+    ShardReport report = Objects.requireNonNull(observation.shardReports().get(shard));
+    if (ShardFounding.isFounded(placement)
+        && report.voters().size() < placement.getReplicasCount()
+        && placement.getReplicasList().containsAll(report.voters())
+        && report.reachedPosition().getIndex() > placement.getReplicasPosition().getIndex()) {
+      setPlacement(
+          shard, placement.toBuilder().setReplicasPosition(report.reachedPosition()).build());
     }
   }
 

@@ -23,13 +23,15 @@ import java.util.function.Consumer;
 
 /** Injects overlapping faults. Each seed enables a random subset of the kinds. */
 public final class FaultInjector {
+  private static final long READINESS_INTERVAL_NANOS = 20 * MILLISECOND;
+
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final Network network;
   private final SimulatedConsensus consensus;
   private final Map<Integer, Disk> backups = new HashMap<>();
-  // Nodes that lost data and have not caught up since. Invariant: a minority of any group.
+  // Nodes that lost data and have not been ready since. Invariant: a minority of any group.
   private final Set<Integer> damagedNodeIds = new TreeSet<>();
   private final Set<Integer> reusedNodeIds = new TreeSet<>();
   private Network.Filter partition = Network.Filter.NONE;
@@ -282,13 +284,32 @@ public final class FaultInjector {
   }
 
   private boolean tryMarkDamaged(int nodeId) {
-    damagedNodeIds.removeIf(
-        id -> cluster.hasNodeCaughtUp(id) && !cluster.getDuplicates().mayRunReplacedProcess(id));
     boolean isTolerated = damagedNodeIds.size() < cluster.getSettings().replicaCount() / 2;
-    if (isTolerated) {
-      damagedNodeIds.add(nodeId);
+    if (isTolerated && damagedNodeIds.add(nodeId)) {
+      scheduler.schedule(READINESS_INTERVAL_NANOS, () -> pollReadiness(nodeId));
     }
     return isTolerated;
+  }
+
+  /** An operator has only the readiness probe to tell that a node's data is complete again. */
+  private void pollReadiness(int nodeId) {
+    if (!isActive || !damagedNodeIds.contains(nodeId)) {
+      return;
+    }
+    SimulatedNode node = cluster.getNode(nodeId);
+    if (node.getProcess().isRunning() && !cluster.getDuplicates().mayRunReplacedProcess(nodeId)) {
+      var _ =
+          node.getApi()
+              .getStatus()
+              .thenAccept(
+                  status -> {
+                    if (status.getIsReady()
+                        && !cluster.getDuplicates().mayRunReplacedProcess(nodeId)) {
+                      damagedNodeIds.remove(nodeId);
+                    }
+                  });
+    }
+    scheduler.schedule(READINESS_INTERVAL_NANOS, () -> pollReadiness(nodeId));
   }
 
   /** Two processes take turns as one node. Each lacks what the other has acknowledged. */

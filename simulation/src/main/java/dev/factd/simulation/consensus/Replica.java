@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -213,6 +214,11 @@ public final class Replica implements ConsensusGroup, ReplicaListener, ReplicaLo
   @Override
   public String describeRecovery() {
     return replica.describeRecovery();
+  }
+
+  @Override
+  public boolean waitsOnlyFor(IntPredicate isSilent) {
+    return replica.waitsOnlyFor(isSilent);
   }
 
   @Override
