@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Fetches and serves the chunks of snapshot files, without the loops of the groups. Thread-safe.
  */
 final class ChunkExchange {
-  /** Covers a chunk on a link of 1 Mbit/s that the other downloads share. */
+  /** Covers the chunks that a node has in flight, on a link of 1 Mbit/s. */
   private static final int TIMEOUT_SECONDS = 20;
 
   private record Call(int groupId, int nodeId, CompletableFuture<ByteBuffer> response) {}

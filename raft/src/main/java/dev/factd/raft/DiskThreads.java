@@ -13,7 +13,7 @@ final class DiskThreads implements AutoCloseable {
   /** The syncs in flight. A slow disk overlaps them; see journal/raft-log-store.md. */
   private static final int WRITER_COUNT = 16;
 
-  /** Each has one chunk in flight. On a slow link, lookups queue behind those chunks. */
+  /** The downloads that share the window of {@link HostContext#getDownloadWindowBytes}. */
   private static final int DOWNLOADER_COUNT = 3;
 
   private final ThreadPoolExecutor rootWriter = createPool("log-root-", 1);

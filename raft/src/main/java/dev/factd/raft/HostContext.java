@@ -16,6 +16,9 @@ final class HostContext {
   private static final int CATCH_UP_HEAP_DIVISOR = 32;
   private static final long MIN_CATCH_UP_BYTES = 1 << 20;
 
+  /** The snapshot bytes in flight to a node. On a slow link, lookups queue behind them. */
+  private static final long DOWNLOAD_WINDOW_BYTES = 2 << 20;
+
   final Path dataDirectory;
   final PeerTransport transport;
   final RaftSettings settings;
@@ -25,6 +28,7 @@ final class HostContext {
   final RateLimiter downloadLimiter;
   final IntPredicate isNodeIgnored;
   final AtomicInteger savingReplicaCount = new AtomicInteger();
+  final AtomicInteger downloadCount = new AtomicInteger();
   final IntSupplier replicaCount;
 
   /** Until when the node reports that a leader's entries were lost. */
@@ -46,6 +50,12 @@ final class HostContext {
     chunks =
         new ChunkExchange((nodeId, payload) -> transport.send(nodeId, Lane.BULK, CHANNEL, payload));
     downloadLimiter = RateLimiter.create((double) settings.snapshotBytesPerSecond());
+  }
+
+  /** Returns the share of one running download. A low rate limit needs a smaller window. */
+  long getDownloadWindowBytes() {
+    return Math.min(DOWNLOAD_WINDOW_BYTES, settings.snapshotBytesPerSecond() / 2)
+        / downloadCount.get();
   }
 
   /** Returns one replica's share. See journal/bugs/catch-up-of-large-values-exhausts-heap.md. */

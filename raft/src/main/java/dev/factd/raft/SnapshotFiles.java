@@ -80,19 +80,25 @@ final class SnapshotFiles {
     var offer =
         new SnapshotDownload.Offer(
             nodeId, snapshot.position().index(), snapshot.fileBytes(), (int) snapshot.checksum());
-    SnapshotFile file =
+    SnapshotDownload download =
         new SnapshotDownload(
-                disk,
-                directory,
-                (sourceId, index, offset, maxBytes) ->
-                    context.chunks.fetchChunk(groupId, sourceId, index, offset, maxBytes),
-                this::acquireDownloadBytes,
-                offer)
-            .fetchFile();
-    if (file != null) {
-      directory.publishSnapshot(file);
+            disk,
+            directory,
+            (sourceId, index, offset, maxBytes) ->
+                context.chunks.fetchChunk(groupId, sourceId, index, offset, maxBytes),
+            this::acquireDownloadBytes,
+            context::getDownloadWindowBytes,
+            offer);
+    context.downloadCount.incrementAndGet();
+    try {
+      SnapshotFile file = download.fetchFile();
+      if (file != null) {
+        directory.publishSnapshot(file);
+      }
+      return file != null;
+    } finally {
+      context.downloadCount.decrementAndGet();
     }
-    return file != null;
   }
 
   /**

@@ -4,6 +4,7 @@ import static dev.factd.raft.TestCluster.assertRemainsTrue;
 import static dev.factd.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.consensus.Members;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +37,25 @@ class CompactionTest {
       cluster.crashNodes(0, 1, 2);
       cluster.startVoters();
       cluster.waitForConvergence();
+    }
+  }
+
+  @Test
+  void restartedReplicaDeletesTheLogBeforeItsPreviousSnapshot() throws Exception {
+    try (TestCluster cluster = startCluster()) {
+      cluster.crashNodes(2);
+      Path firstSegment = cluster.listFiles(1, "segment").getFirst();
+      cluster.commitValues(1, STATE_BYTES);
+      cluster.commitValues(1, 10);
+      Path firstSnapshot = waitForFirstSnapshot(cluster, 1);
+      cluster.changeMembers(new Members(List.of(0, 1), List.of(2)));
+      cluster.crashNodes(1);
+      cluster.startNodes(1);
+
+      cluster.commitValues(1, 2 * STATE_BYTES);
+
+      await().until(() -> !Files.exists(firstSnapshot));
+      await().until(() -> !Files.exists(firstSegment));
     }
   }
 

@@ -157,6 +157,14 @@ final class Leader {
     return Objects.requireNonNull(replicators.get(voterId)).getMatchIndex();
   }
 
+  long findCatchUpIndex() {
+    return replicators.values().stream()
+        .filter(Replicator::isCatchingUp)
+        .mapToLong(Replicator::getMatchIndex)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Returns the last index that no responsive member will need from the memory. */
   long findUnneededIndex() {
     long index = log.getLastIndex();

@@ -24,6 +24,7 @@ import dev.factd.consensus.rejoin.ReplicaState;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -224,6 +225,11 @@ public final class RaftCore {
     state.timers.setRoundTripNanos(roundTripNanos);
   }
 
+  /** Sets the function that returns the round trip to a member, for which its promotion allows. */
+  public void setMemberRoundTrips(IntToLongFunction roundTripNanosFunction) {
+    state.memberRoundTripNanos = roundTripNanosFunction;
+  }
+
   /**
    * Limits the committed entries that a lagging member keeps in this leader's memory: those in
    * flight to it, and those in the cache. Callers of {@link #propose} bound the uncommitted ones.
@@ -368,6 +374,15 @@ public final class RaftCore {
   /** Returns the last committed index that every member has, as far as this replica knows. */
   public long getReplicatedIndex() {
     return state.replicatedIndex;
+  }
+
+  /**
+   * Returns the lowest index after which a member that is catching up needs this leader's log, or
+   * {@link Long#MAX_VALUE}.
+   */
+  public long findCatchUpIndex() {
+    Leader leader = findLeader();
+    return leader == null ? Long.MAX_VALUE : leader.findCatchUpIndex();
   }
 
   public LogPosition getLastPosition() {

@@ -27,6 +27,12 @@ final class RaftLog {
   private long writtenIndex;
   private boolean isTruncationPending;
 
+  /**
+   * The storage has no need for entries through this. After a start, it may have some before the
+   * base.
+   */
+  private long truncatedIndex;
+
   /** By the id of each unfinished sync, the last entry that it makes durable. */
   private final TreeMap<Long, Long> syncedIndexes = new TreeMap<>();
 
@@ -205,6 +211,9 @@ final class RaftLog {
       termStarts.removeIf(start -> start.index() <= baseIndex);
       termStarts.addFirst(base);
       configurations.truncatePrefix(baseIndex);
+    }
+    if (baseIndex > truncatedIndex) {
+      truncatedIndex = baseIndex;
       output.truncatePrefix(baseIndex + 1);
     }
   }
@@ -217,6 +226,7 @@ final class RaftLog {
     durableIndex = downloaded.position().index();
     writtenIndex = durableIndex;
     commitIndex = durableIndex;
+    truncatedIndex = durableIndex;
     cache = new EntryCache(durableIndex);
     isTruncationPending = false;
     syncedIndexes.clear();

@@ -5,6 +5,7 @@ import dev.factd.consensus.rejoin.Membership;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 
 /**
  * The state that all roles share. It holds each message until the writes that it reports are
@@ -37,6 +38,9 @@ final class RaftState {
 
   /** See {@link RaftCore#setCatchUpBytes}. */
   long catchUpBytes = Long.MAX_VALUE;
+
+  /** See {@link RaftCore#setMemberRoundTrips}. */
+  IntToLongFunction memberRoundTripNanos = _ -> 0;
 
   private final ArrayDeque<QueuedMessage> queuedMessages = new ArrayDeque<>();
   private long term;

@@ -28,6 +28,9 @@ final class Replicator {
   /** The timeouts for which a learner gets its entries directly after forwarded ones were lost. */
   private static final int FORWARDING_BACKOFF_TIMEOUT_COUNT = 2;
 
+  /** The timeouts of silence that end a catch-up. A pause or a restart need not repeat it. */
+  private static final int CATCH_UP_TIMEOUT_COUNT = 30;
+
   final int nodeId;
   private final RaftState state;
   private final RaftLog log;
@@ -63,6 +66,7 @@ final class Replicator {
   private long batchDeadlineNanos;
   private long noticeDeadlineNanos;
   private long probeDeadlineNanos;
+  private long catchUpDeadlineNanos;
   private long lastRequestNanos;
   private long lastHeartbeatNanos;
   private long unansweredSinceNanos = Timers.NEVER;
@@ -96,12 +100,21 @@ final class Replicator {
 
   /** Returns whether the member stores entries promptly, and lacks at most the newest ones. */
   boolean isCaughtUp() {
+    // The timeout covers only the round trips to the voters.
+    long roundTripNanos =
+        state.isVoter(nodeId) ? 0 : state.memberRoundTripNanos.applyAsLong(nodeId);
     return isResponsive()
         && !state.downNodeIds.contains(nodeId)
         && !isProbing
         && matchIndex >= log.configurations.getLastIndex()
         && (nextIndex > log.getCommitIndex() || fullBatchBytes > 0)
-        && timers.getNanos() - window.getOldestSentNanos() < timers.getTimeoutNanos() / 2;
+        && timers.getNanos() - window.getOldestSentNanos()
+            < timers.getTimeoutNanos() / 2 + roundTripNanos;
+  }
+
+  /** Returns whether the member has recently reported a log that ends before the snapshot. */
+  boolean isCatchingUp() {
+    return timers.getNanos() < catchUpDeadlineNanos;
   }
 
   /** Returns whether the member has been sent every committed entry, and probably has it. */
@@ -139,6 +152,10 @@ final class Replicator {
 
   void handleReply(HeartbeatReply reply) {
     unansweredSinceNanos = Timers.NEVER;
+    SnapshotInfo snapshot = log.getSnapshot();
+    if (snapshot != null && reply.lastEntry().index() < snapshot.position().index()) {
+      catchUpDeadlineNanos = timers.getNanos() + CATCH_UP_TIMEOUT_COUNT * timers.getTimeoutNanos();
+    }
     // The member's log has gone back, or this reply is late. A probe tells which.
     if (!isProbing
         && matchIndex == nextIndex - 1

@@ -13,6 +13,7 @@ import dev.factd.consensus.raft.SnapshotInfo;
 import dev.factd.consensus.raft.StoredState;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,7 @@ final class ReplicaDriver implements RaftOutput {
             this,
             rejoin,
             host.loop().getNanoTime());
+    core.setMemberRoundTrips(nodeId -> host.network().getRoundTripNanos(Set.of(nodeId)));
     members = new MemberView(core, stateMachine, options.knownMembers());
     applier =
         new Applier(core, stateMachine, members, host.listener(), this::queueCall, () -> isStopped);

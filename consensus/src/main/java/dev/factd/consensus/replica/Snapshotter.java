@@ -35,9 +35,9 @@ final class Snapshotter {
   private final long minLogBytes;
   private final long growthSampleNanos;
   private final SplittableRandom random;
+  private final LogRetention retention;
 
   private long snapshotIndex;
-  private long compactedIndex;
   private long startAppliedBytes;
   private long dueLogBytes;
   private long earlyLogBytes;
@@ -61,6 +61,7 @@ final class Snapshotter {
     this.stateMachine = stateMachine;
     this.applier = applier;
     this.inputs = inputs;
+    retention = new LogRetention(core, storage);
     minLogBytes = options.minSnapshotLogBytes();
     growthSampleNanos = options.growthSampleNanos();
     random = new SplittableRandom(options.config().randomSeed());
@@ -81,9 +82,7 @@ final class Snapshotter {
   }
 
   void saveAndCompactIfDue(long nowNanos) {
-    if (compactedIndex < snapshotIndex && core.getReplicatedIndex() >= snapshotIndex) {
-      compactLog();
-    }
+    retention.compactIfDue();
     LogPosition position = applier.getPosition();
     long logBytes = applier.getAppliedBytes() - startAppliedBytes;
     sampleGrowthIfDue(logBytes, nowNanos);
@@ -123,8 +122,6 @@ final class Snapshotter {
 
   private void onSaved(SnapshotInfo snapshot) {
     core.onSnapshotSaved(snapshot);
-    // A member that lags keeps at most the log since the previous snapshot alive.
-    compactLog();
     finishOperation(snapshot);
   }
 
@@ -167,6 +164,7 @@ final class Snapshotter {
 
   private void finishOperation(SnapshotInfo snapshot) {
     snapshotIndex = snapshot.position().index();
+    retention.recordSnapshot(snapshotIndex, applier.getAppliedBytes());
     isBusy = false;
     isRequested = false;
     startInterval();
@@ -175,11 +173,6 @@ final class Snapshotter {
     if (download != null) {
       download.run();
     }
-  }
-
-  private void compactLog() {
-    compactedIndex = snapshotIndex;
-    core.compactLog(snapshotIndex);
   }
 
   /**

@@ -9,8 +9,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,8 +25,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotDownload {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
-  private static final int CHUNK_BYTES = 512 << 10;
-  private static final long MAX_UNSYNCED_BYTES = SnapshotFile.SYNC_INTERVAL_BYTES + CHUNK_BYTES;
+  private static final int CHUNK_BYTES = 128 << 10;
+
+  /** A sync follows the chunk that completes an interval. */
+  private static final long MAX_UNSYNCED_BYTES = 2 * SnapshotFile.SYNC_INTERVAL_BYTES;
 
   /** Reads a part of a snapshot file on another node. */
   public interface ChunkSource {
@@ -33,23 +38,33 @@ public final class SnapshotDownload {
   /** Identifies a snapshot file on another node. */
   public record Offer(int nodeId, long index, long fileBytes, int checksum) {}
 
+  private record ChunkRequest(int byteCount, CompletableFuture<ByteBuffer> response) {}
+
   private final Disk disk;
   private final SnapshotDirectory directory;
   private final ChunkSource source;
   private final LongUnaryOperator throttle;
+  private final LongSupplier windowBytes;
   private final Offer offer;
 
-  /** {@code throttle} blocks, and returns how many of the requested bytes may be fetched. */
+  /**
+   * Creates a download that has not started.
+   *
+   * @param throttle blocks, and returns how many of the requested bytes may be fetched
+   * @param windowBytes returns the bytes in flight at which no further chunk is requested
+   */
   public SnapshotDownload(
       Disk disk,
       SnapshotDirectory directory,
       ChunkSource source,
       LongUnaryOperator throttle,
+      LongSupplier windowBytes,
       Offer offer) {
     this.disk = disk;
     this.directory = directory;
     this.source = source;
     this.throttle = throttle;
+    this.windowBytes = windowBytes;
     this.offer = offer;
   }
 
@@ -73,15 +88,27 @@ public final class SnapshotDownload {
       disk.rewriteRange(path, channel, Math.max(0, offset - MAX_UNSYNCED_BYTES), offset);
       disk.syncData(path, channel);
       long syncedOffset = offset;
+      long startOffset = offset;
+      long requestedOffset = offset;
+      Queue<ChunkRequest> requests = new ArrayDeque<>();
       while (offset < offer.fileBytes()) {
-        int allowedBytes = (int) throttle.applyAsLong(CHUNK_BYTES);
-        ByteBuffer chunk =
-            source.fetchChunk(offer.nodeId(), offer.index(), offset, allowedBytes).get();
-        if (!chunk.hasRemaining()) {
+        // The source verifies its snapshot for each chunk that it lacks, so the first goes alone.
+        while (requests.isEmpty()
+            || (offset > startOffset
+                && requestedOffset
+                    < Math.min(offer.fileBytes(), offset + windowBytes.getAsLong()))) {
+          ChunkRequest request = requestChunk(requestedOffset);
+          requests.add(request);
+          requestedOffset += request.byteCount();
+        }
+        ChunkRequest oldest = requests.remove();
+        ByteBuffer chunk = oldest.response().get();
+        boolean isComplete = chunk.remaining() == oldest.byteCount();
+        disk.writeFully(path, channel, chunk, offset);
+        if (!isComplete) {
           return false;
         }
-        disk.writeFully(path, channel, chunk, offset);
-        offset = channel.size();
+        offset += oldest.byteCount();
         if (offset - syncedOffset >= SnapshotFile.SYNC_INTERVAL_BYTES) {
           disk.syncData(path, channel);
           syncedOffset = offset;
@@ -90,6 +117,12 @@ public final class SnapshotDownload {
       disk.syncData(path, channel);
       return true;
     }
+  }
+
+  private ChunkRequest requestChunk(long offset) {
+    int byteCount = (int) throttle.applyAsLong(Math.min(CHUNK_BYTES, offer.fileBytes() - offset));
+    return new ChunkRequest(
+        byteCount, source.fetchChunk(offer.nodeId(), offer.index(), offset, byteCount));
   }
 
   private @Nullable SnapshotFile verifyOrDelete(Path path) throws IOException {

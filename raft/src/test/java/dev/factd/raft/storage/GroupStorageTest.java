@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -16,12 +17,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupStorageTest {
   private static final int GROUP_ID = 4;
+  private static final int WINDOW_BYTES = 2 << 20;
 
   @TempDir Path directory;
   private final PageCacheDisk disk = new PageCacheDisk();
@@ -82,6 +85,35 @@ class GroupStorageTest {
 
     assertThat(storage.snapshots().getCurrent().checksum()).isEqualTo(source.checksum());
     assertThat(disk.countUnwrittenBytes()).isZero();
+  }
+
+  /** After the first chunk, the source answers only full windows, and in reverse order. */
+  @Test
+  @Timeout(30)
+  void downloadKeepsAWindowOfChunksInFlight() throws Exception {
+    byte[] state = new byte[5 << 20];
+    new Random(1).nextBytes(state);
+    SnapshotFile source =
+        SnapshotFile.write(
+            disk, directory.resolve("source"), createMeta(9), output -> output.write(state));
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(source.path()));
+    List<Runnable> responses = new ArrayList<>();
+
+    downloadSnapshot(
+        source,
+        (_, _, offset, maxBytes) -> {
+          CompletableFuture<ByteBuffer> response = new CompletableFuture<>();
+          responses.add(() -> response.complete(content.slice((int) offset, maxBytes)));
+          if (offset == 0
+              || offset + maxBytes == content.limit()
+              || responses.size() * maxBytes == WINDOW_BYTES) {
+            responses.reversed().forEach(Runnable::run);
+            responses.clear();
+          }
+          return response;
+        });
+
+    assertThat(storage.snapshots().getCurrent().checksum()).isEqualTo(source.checksum());
   }
 
   @Test
@@ -163,15 +195,21 @@ class GroupStorageTest {
 
   private void downloadSnapshot(SnapshotFile source) throws IOException, InterruptedException {
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(source.path()));
+    downloadSnapshot(
+        source,
+        (_, _, offset, maxBytes) ->
+            CompletableFuture.completedFuture(content.slice((int) offset, maxBytes)));
+  }
+
+  private void downloadSnapshot(SnapshotFile source, SnapshotDownload.ChunkSource chunks)
+      throws IOException, InterruptedException {
     SnapshotFile file =
         new SnapshotDownload(
                 disk,
                 storage.snapshots(),
-                (_, _, offset, maxBytes) ->
-                    CompletableFuture.completedFuture(
-                        content.slice(
-                            (int) offset, Math.min(maxBytes, content.limit() - (int) offset))),
+                chunks,
                 byteCount -> byteCount,
+                () -> WINDOW_BYTES,
                 new SnapshotDownload.Offer(
                     1, source.getIndex(), source.fileBytes(), source.checksum()))
             .fetchFile();

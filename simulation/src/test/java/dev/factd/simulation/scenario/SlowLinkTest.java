@@ -1,9 +1,13 @@
 package dev.factd.simulation.scenario;
 
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.factd.core.api.NodeConfig;
+import dev.factd.protocol.Change;
+import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.RaftSettings;
 import java.util.List;
@@ -11,6 +15,7 @@ import java.util.stream.IntStream;
 
 /** The links carry 20 kB/s, so a snapshot takes seconds. */
 class SlowLinkTest {
+  private static final int RECORD_COUNT = 300;
   private static final ClusterSettings SETTINGS =
       new ClusterSettings(
           3,
@@ -44,6 +49,53 @@ class SlowLinkTest {
         context.runFor(100);
       }
     }
+  }
+
+  /** The root group takes a snapshot for each eighth of its state, so four during the download. */
+  @SeededTest
+  void rootReplicaCatchesUpOnALinkOfTwiceTheWriteRate(long seed) {
+    try (TestCluster context = new TestCluster(seed, SETTINGS)) {
+      context.electLeader(TestCluster.ROOT_GROUP, 0);
+      context.cluster.crashNode(1);
+      for (int index = 0; index < 3 * RECORD_COUNT; index++) {
+        putRecord(context, index);
+      }
+
+      context.cluster.startNode(1);
+
+      long startNanos = context.scheduler.getTimeNanos();
+      for (int index = 0; !context.getStatus(1).getIsReady(); index++) {
+        assertThat(index).as("writes of 10 kB/s").isLessThan(1_200);
+        putRecord(context, index);
+        long dueNanos = startNanos + index * SECOND / 10;
+        context.scheduler.runFor(Math.max(0, dueNanos - context.scheduler.getTimeNanos()));
+      }
+    }
+  }
+
+  @SeededTest
+  void distantLearnerIsPromotedWhileWritesContinue(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.cluster.crashNode(1);
+      context.runFor(10_000);
+      context.network.setSendDelay(1, 900 * MILLISECOND);
+
+      context.cluster.startNode(1);
+
+      for (int index = 0; !context.getStatus(1).getIsReady(); index++) {
+        assertThat(index).as("writes at intervals of 100 ms").isLessThan(600);
+        context.putEvidence("rate", index);
+        context.runFor(100);
+      }
+      context.network.setSendDelay(1, 0);
+    }
+  }
+
+  /** Writes an entry of about 1,000 bytes. */
+  private static void putRecord(TestCluster context, int index) {
+    Change.Builder change = Writer.createPut("record/" + index % RECORD_COUNT, 0).toBuilder();
+    change.getPutBuilder().setValue(ByteString.copyFromUtf8("0".repeat(900) + index));
+    context.writeChange(change.build());
   }
 
   private static void defineFacts(TestCluster context, String prefix, int factCount) {
