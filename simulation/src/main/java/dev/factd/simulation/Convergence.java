@@ -5,6 +5,9 @@ import static dev.factd.simulation.runtime.Invariant.P4_NOTICE_IS_DELIVERED;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import dev.factd.core.api.Cancellation;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.protocol.FactStatus;
@@ -216,6 +219,20 @@ final class Convergence {
         : statuses.stream().filter(status -> !status.getIsReady()).toList();
   }
 
+  /** Returns how many root voters the nodes can have, with at most two in a zone. */
+  private static int countSpreadVoters(Topology topology) {
+    Multiset<String> zones =
+        HashMultiset.create(Lists.transform(topology.getNodesList(), NodeInfo::getZone));
+    int spreadCount =
+        zones.entrySet().stream()
+            .mapToInt(
+                zone ->
+                    "".equals(zone.getElement()) ? zone.getCount() : Math.min(2, zone.getCount()))
+            .sum();
+    // With two zones, no number of voters outlasts either.
+    return zones.contains("") || zones.elementSet().size() > 2 ? spreadCount : zones.size();
+  }
+
   /** Compares the layout with the requested members, the groups' voters and the disks. */
   private List<String> findPlacementErrors() {
     List<NodeStatus> statuses = fetchStatuses();
@@ -242,7 +259,7 @@ final class Convergence {
               : topology.getShards(groupId - 1).getReplicasList();
       List<Integer> voters = cluster.getConsensus().getCommittedMembers(groupId).voters();
       int replicaCount = cluster.getSettings().replicaCount();
-      boolean isLargeRoot = groupId == 0 && replicaCount == 3 && nodeIds.size() >= 5;
+      boolean isLargeRoot = groupId == 0 && replicaCount == 3 && countSpreadVoters(topology) >= 5;
       int expectedCount = isLargeRoot ? cluster.getSettings().getMaxRootVoterCount() : replicaCount;
       if (!Set.copyOf(voters).equals(Set.copyOf(expected)) || voters.size() != expectedCount) {
         errors.add("group " + groupId + " has the voters " + voters + ", expected " + expected);

@@ -16,11 +16,15 @@ public final class LayoutPlanner {
   public static Optional<ClusterLayout> planNextLayout(
       ClusterLayout layout, ClusterObservation observation) {
     NodePool pool = new NodePool(layout, observation);
+    int rootVoterCount = ReplicaCounts.planRootVoterCount(layout, pool);
+    // A count that falls must not add one more voter first.
+    ClusterLayout voterLayout =
+        rootVoterCount == 0 ? layout.toBuilder().clearRootVoterCount().build() : layout;
     ClusterLayout.Builder next =
         ReplicaCounts.planCount(layout, observation, pool).toBuilder()
-            .setRootVoterCount(ReplicaCounts.planRootVoterCount(layout, pool))
+            .setRootVoterCount(rootVoterCount)
             .clearVoters()
-            .addAllVoters(VoterPlanner.planVoters(layout, observation, pool))
+            .addAllVoters(VoterPlanner.planVoters(voterLayout, observation, pool))
             .clearShards()
             .addAllShards(new ShardPlanner(layout, observation, pool).planPlacements());
     List<Integer> drainedIds =

@@ -1,20 +1,36 @@
 package dev.factd.core.placement;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.Placement;
 import dev.factd.protocol.NodeInfo;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The nodes of one planning pass: which must lose their replicas, and which may get more. */
 final class NodePool {
-  // One pair in a zone outweighs all 15 pairs of 6 replicas on a machine.
-  private static final int ZONE_COLLISION_COST = 16;
+  // One pair in a zone outweighs all 15 pairs of 6 replicas on a machine, and one of those a new
+  // critical domain.
+  private static final int ZONE_COLLISION_COST = 32;
+  private static final int MACHINE_COLLISION_COST = 2;
+  private static final int CRITICAL_DOMAIN_COST = 1;
+
+  /** A zone if {@code machine} is empty, and otherwise a machine in it. */
+  record Domain(String zone, String machine) {}
 
   private final ClusterLayout layout;
   private final ClusterObservation observation;
   private final Map<Integer, NodeInfo> nodesById = new HashMap<>();
   private final List<Integer> destinations;
+
+  /** The domains whose loss stops a shard already. */
+  private final Set<Domain> criticalDomains = new HashSet<>();
 
   NodePool(ClusterLayout layout, ClusterObservation observation) {
     this.layout = layout;
@@ -22,6 +38,9 @@ final class NodePool {
     layout.getNodesList().forEach(node -> nodesById.put(node.getId(), node));
     destinations =
         Layouts.listNodeIds(layout).stream().filter(id -> isReady(id) && !isEvicted(id)).toList();
+    for (Placement placement : layout.getShardsList()) {
+      criticalDomains.addAll(findCriticalDomains(Layouts.getDesiredReplicas(placement)));
+    }
   }
 
   boolean isReady(int nodeId) {
@@ -46,7 +65,39 @@ final class NodePool {
     return Layouts.subtract(destinations, members);
   }
 
-  /** Returns a cost for the pairs of {@code members} that share a zone or a machine label. */
+  /** Returns the zone and the machine, if any, that have most of three or more {@code members}. */
+  Set<Domain> findCriticalDomains(List<Integer> members) {
+    Multiset<Domain> domains = HashMultiset.create();
+    for (int nodeId : members) {
+      NodeInfo node = getNode(nodeId);
+      if (!node.getZone().isEmpty()) {
+        domains.add(new Domain(node.getZone(), ""));
+      }
+      if (!node.getMachine().isEmpty()) {
+        domains.add(new Domain(node.getZone(), node.getMachine()));
+      }
+    }
+    return domains.elementSet().stream()
+        .filter(domain -> members.size() >= 3 && 2 * domains.count(domain) > members.size())
+        .collect(Collectors.toSet());
+  }
+
+  /** Adds the cheapest of {@code candidateIds} to {@code members} until it has {@code count}. */
+  List<Integer> extendMembers(List<Integer> members, List<Integer> candidateIds, int count) {
+    if (members.size() >= count) {
+      return members;
+    }
+    return Layouts.subtract(candidateIds, members).stream()
+        .map(id -> Layouts.append(members, id))
+        .min(Comparator.comparingInt(this::computeCollisionCost))
+        .map(extended -> extendMembers(extended, candidateIds, count))
+        .orElse(members);
+  }
+
+  /**
+   * Returns a cost for the pairs of {@code members} that share a zone or a machine label. Of two
+   * groups with the same pairs, one costs more if it needs a domain that the shards can lose.
+   */
   int computeCollisionCost(List<Integer> members) {
     int cost = 0;
     for (int index = 0; index < members.size(); index++) {
@@ -54,10 +105,12 @@ final class NodePool {
       for (int otherIndex = 0; otherIndex < index; otherIndex++) {
         NodeInfo other = getNode(members.get(otherIndex));
         cost += isSameLabel(node.getZone(), other.getZone()) ? ZONE_COLLISION_COST : 0;
-        cost += isSameLabel(node.getMachine(), other.getMachine()) ? 1 : 0;
+        cost += isSameLabel(node.getMachine(), other.getMachine()) ? MACHINE_COLLISION_COST : 0;
       }
     }
-    return cost;
+    return cost == 0 || criticalDomains.containsAll(findCriticalDomains(members))
+        ? cost
+        : cost + CRITICAL_DOMAIN_COST;
   }
 
   private NodeInfo getNode(int nodeId) {

@@ -33,12 +33,31 @@ public final class ReplicaCounts {
         || layout.getMaxRootVoterCount() == DEFAULT_COUNT) {
       return 0;
     }
-    // The count rises only with ready nodes, and falls only for dead and leaving ones.
-    long nodeCount =
-        layout.getRootVoterCount() == 0
-            ? pool.listDestinations(List.of()).size()
-            : Layouts.listNodeIds(layout).stream().filter(id -> !pool.isEvicted(id)).count();
-    return nodeCount >= MAX_ROOT_VOTER_COUNT ? MAX_ROOT_VOTER_COUNT : 0;
+    // The count rises only with ready nodes, and never falls because a node is silent.
+    List<Integer> readyIds = pool.listDestinations(List.of());
+    List<Integer> usableIds =
+        Layouts.listNodeIds(layout).stream().filter(id -> !pool.isEvicted(id)).toList();
+    if (usableIds.size() < MAX_ROOT_VOTER_COUNT || hasSaferSmallGroup(readyIds, usableIds, pool)) {
+      return 0;
+    }
+    if (layout.getRootVoterCount() > 0) {
+      return MAX_ROOT_VOTER_COUNT;
+    }
+    List<Integer> voters = layout.getVotersList();
+    List<Integer> grownVoters = pool.extendMembers(voters, readyIds, MAX_ROOT_VOTER_COUNT);
+    return readyIds.size() >= MAX_ROOT_VOTER_COUNT
+            && pool.findCriticalDomains(voters).containsAll(pool.findCriticalDomains(grownVoters))
+        ? MAX_ROOT_VOTER_COUNT
+        : 0;
+  }
+
+  /** Returns whether three ready voters outlast a zone or a machine that five voters cannot. */
+  private static boolean hasSaferSmallGroup(
+      List<Integer> readyIds, List<Integer> usableIds, NodePool pool) {
+    List<Integer> small = pool.extendMembers(List.of(), readyIds, DEFAULT_COUNT);
+    List<Integer> large = pool.extendMembers(List.of(), usableIds, MAX_ROOT_VOTER_COUNT);
+    return small.size() == DEFAULT_COUNT
+        && pool.findCriticalDomains(small).size() < pool.findCriticalDomains(large).size();
   }
 
   /**

@@ -14,6 +14,7 @@ import dev.factd.core.wire.EntryPosition;
 import dev.factd.core.wire.Placement;
 import dev.factd.protocol.NodeInfo;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -219,7 +220,11 @@ class LayoutPlannerTest {
         labeled = addNode(labeled, createNode(id, zones.getLast(), machines.getLast()));
       }
       List<List<Integer>> groups = listGroups(planUntilStable(labeled, Map.of()));
-      assertThat(groups.getFirst()).hasSize(nodeCount < 5 ? 3 : 5);
+      boolean needsThreeVoters =
+          nodeCount < 5
+              || favorsThreeVoters(zones, groups.getFirst())
+              || favorsThreeVoters(machines, groups.getFirst());
+      assertThat(groups.getFirst()).as("seed %d", seed).hasSize(needsThreeVoters ? 3 : 5);
       assertThat(groups.subList(1, groups.size())).allMatch(group -> group.size() == 3);
       for (List<Integer> group : groups) {
         assertThat(group).doesNotHaveDuplicates();
@@ -231,6 +236,21 @@ class LayoutPlannerTest {
             .hasSize(Math.min(group.size(), Set.copyOf(machines).size()));
       }
     }
+  }
+
+  /** Returns whether three voters outlast one of the {@code labels} that five cannot. */
+  private static boolean favorsThreeVoters(List<String> labels, List<Integer> voters) {
+    Set<String> distinct = Set.copyOf(labels);
+    if (distinct.size() == 2) {
+      // Five voters would move the majority to the other label.
+      List<String> voterLabels = voters.stream().map(labels::get).sorted().toList();
+      return Collections.frequency(labels, voterLabels.get(voters.size() / 2)) < 3;
+    }
+    return distinct.size() >= 3
+        && distinct.stream()
+                .mapToInt(label -> Math.min(2, Collections.frequency(labels, label)))
+                .sum()
+            < 5;
   }
 
   /** Checks the invariants of each step. */
