@@ -14,6 +14,7 @@ import dev.factd.simulation.cluster.SimulatedCluster;
 import dev.factd.simulation.model.RandomGraph;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,8 @@ final class ClusterChanges {
 
   private final ClientTransport transport;
   private final Workload workload;
+  private final boolean hasGuards;
+  private BooleanSupplier mayHaveGuard = () -> false;
   private final boolean hasExpiries;
   private final boolean hasRollouts;
   private final long rolloutTimeoutNanos;
@@ -47,9 +50,10 @@ final class ClusterChanges {
             * (shape == RandomGraph.Shape.LARGE ? MAX_RECOMPUTATION_COUNT : 1);
     this.transport = transport;
     this.workload = workload;
-    hasExpiries = seed % 6 == 1;
-    hasRollouts = seed % 11 % 4 == 2;
-    hasDefiningReads = seed % 13 % 4 == 1;
+    hasGuards = Simulation.hasGuards(seed);
+    hasExpiries = hasGuards || seed % 6 == 1;
+    hasRollouts = hasGuards || seed % 11 % 4 == 2;
+    hasDefiningReads = hasGuards || seed % 13 % 4 == 1;
     // A suspended duplicate could not finish a planned stop.
     upgrade = seed % 19 % 5 == 3 && seed % 7 != 0 ? new RollingUpgrade(cluster, transport) : null;
   }
@@ -57,6 +61,9 @@ final class ClusterChanges {
   void start() {
     if (upgrade != null) {
       upgrade.start();
+    }
+    if (hasGuards) {
+      mayHaveGuard = workload.startGuards();
     }
     if (hasExpiries) {
       workload.startExpiringFeed();
@@ -74,6 +81,10 @@ final class ClusterChanges {
     if (upgrade != null) {
       upgrade.waitUntilDone(convergence);
     }
+    convergence.waitUntilEmpty(
+        CLUSTER_CONVERGES,
+        "a write gets no response",
+        () -> mayHaveGuard.getAsBoolean() ? List.of("the end of a guard") : List.of());
     if (hasExpiries) {
       GetRequest request = GetRequest.newBuilder().addAllKeys(evidenceKeys).build();
       convergence.waitUntilEmpty(

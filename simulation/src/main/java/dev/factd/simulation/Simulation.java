@@ -47,6 +47,7 @@ public final class Simulation {
   static final int SMALL_HEAP_SEED_INTERVAL = 23;
   static final long FIRST_STAGED_WRITE_SEED = 24_000;
   static final long FIRST_FORWARDING_SEED = 25_000;
+  static final long FIRST_GUARD_SEED = 27_000;
   private static final int MAX_SHARD_COUNT_AFTER_SPLITS = 9;
 
   private static final List<RandomGraph.Shape> SMALL_SHAPES =
@@ -116,6 +117,11 @@ public final class Simulation {
 
   static boolean hasForwarding(long seed) {
     return seed >= FIRST_FORWARDING_SEED && seed % 29 == 7 && !hasOverlappingFailures(seed);
+  }
+
+  /** Such a seed also has expiries, rollouts and define on read. */
+  static boolean hasGuards(long seed) {
+    return seed >= FIRST_GUARD_SEED && seed % 31 < 8;
   }
 
   private static boolean hasSplits(long seed) {

@@ -2,6 +2,7 @@ package dev.factd.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.simulation.oracle.HistoryChecker;
 import dev.factd.simulation.runtime.Scheduler.TraceLevel;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -60,6 +61,19 @@ class SimulationTest {
                 .limit(6)
                 .map(seed -> Simulation.runSeed(seed, TraceLevel.NONE).forwardedRequestCount()))
         .allMatch(forwardedRequestCount -> forwardedRequestCount > 0);
+  }
+
+  @Test
+  void seedsWithGuardsAndRolloutsKeepEveryInvariant() {
+    List<HistoryChecker.Coverage> coverages =
+        LongStream.iterate(Simulation.FIRST_GUARD_SEED + 1, seed -> seed + 1)
+            .filter(Simulation::hasGuards)
+            .limit(12)
+            .mapToObj(seed -> Simulation.runSeed(seed, TraceLevel.NONE).coverage())
+            .toList();
+
+    assertThat(coverages).anyMatch(coverage -> coverage.rolloutCount() > 0);
+    assertThat(coverages).anyMatch(coverage -> coverage.blockedReaderCount() > 0);
   }
 
   @Test

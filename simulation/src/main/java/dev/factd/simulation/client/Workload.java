@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** All clients of a random simulation: writers, readers, workers and subscribers. */
 public final class Workload {
@@ -102,6 +103,13 @@ public final class Workload {
   /** Adds records with a time to live to the started load. */
   public void startExpiringFeed() {
     writeLoad.startExpiringFeed(() -> isActive);
+  }
+
+  /** Adds guards to the started load. Returns whether one may exist. */
+  public BooleanSupplier startGuards() {
+    GuardLoad load = new GuardLoad(cluster, transport, graph);
+    load.start(() -> isActive);
+    return load::hasGuard;
   }
 
   /** Adds staged writes to the started load. */

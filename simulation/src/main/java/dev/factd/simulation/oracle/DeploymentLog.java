@@ -5,9 +5,12 @@ import static dev.factd.simulation.runtime.Invariant.ROLLOUT_FOLLOWS_REQUESTS;
 import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.wire.RolloutStep;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.Rollout;
 import dev.factd.protocol.RolloutChange;
 import dev.factd.protocol.RolloutState;
 import dev.factd.simulation.oracle.History.Write;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -27,10 +30,23 @@ final class DeploymentLog {
     }
   }
 
+  /**
+   * A step at which a rollout has reached its target.
+   *
+   * @param acceptedRevision a later failure is not among those that a start or resumption accepted
+   * @param movedRevision that of the last step that moved a bucket
+   */
+  record Completion(
+      Rollout status, int movedCount, long acceptedRevision, long movedRevision, long revision) {}
+
+  private final List<Completion> completions = new ArrayList<>();
+  private long acceptedRevision = History.NEVER;
+  private long movedRevision;
   private final NavigableMap<Long, Assignment> assignments = new TreeMap<>();
   private final long checkedRevision;
   private Assignment last = new Assignment(1, 1, 0, null);
   private boolean isPaused;
+  private boolean isAtTarget;
   private double targetPercent;
 
   /** Writes after {@code checkedRevision} may be missing. */
@@ -42,6 +58,7 @@ final class DeploymentLog {
   /** Call this and {@link #addStep} in the order of the revisions. */
   void addChange(long revision, Change change, Write write) {
     RolloutChange rollout = change.getChangeRollout();
+    isAtTarget = false;
     if (change.hasSetFunctionVersion()) {
       int version = change.getSetFunctionVersion().getVersion();
       last = new Assignment(version, version, 0, write);
@@ -53,12 +70,17 @@ final class DeploymentLog {
                   || last.nextVersion == last.baseVersion
                   || last.nextVersion == rollout.getVersion(),
               () -> rollout + " was applied during a rollout of version " + last.nextVersion);
+          acceptedRevision =
+              last.nextVersion == last.baseVersion ? History.NEVER : acceptedRevision;
           last = new Assignment(last.baseVersion, rollout.getVersion(), last.movedCount, write);
           targetPercent = rollout.hasPercent() ? rollout.getPercent() : 100;
           isPaused = false;
         }
         case ROLLOUT_ACTION_PAUSE -> isPaused = true;
-        case ROLLOUT_ACTION_RESUME -> isPaused = false;
+        case ROLLOUT_ACTION_RESUME -> {
+          acceptedRevision = History.NEVER;
+          isPaused = false;
+        }
         default -> last = new Assignment(last.baseVersion, last.baseVersion, 0, write);
       }
     }
@@ -83,6 +105,21 @@ final class DeploymentLog {
                 && (movedCount == last.movedCount || mayMove)
                 && (!isComplete || movedCount == FunctionBuckets.COUNT)),
         () -> step + " follows " + last + ", paused: " + isPaused + ", target: " + targetPercent);
+    if (step.getRollout().hasAcceptedFailedCount()) {
+      acceptedRevision = Math.min(acceptedRevision, revision);
+    }
+    movedRevision = movedCount > last.movedCount ? revision : movedRevision;
+    boolean wasAtTarget = isAtTarget;
+    isAtTarget = isComplete || state == RolloutState.ROLLOUT_STATE_AT_TARGET;
+    if (isAtTarget && !wasAtTarget) {
+      completions.add(
+          new Completion(
+              step.getRollout().getStatus(),
+              movedCount,
+              acceptedRevision,
+              movedRevision,
+              revision));
+    }
     isPaused |= state == RolloutState.ROLLOUT_STATE_PAUSED;
     Write cause = Write.createLogged(Change.getDefaultInstance(), revision, commit);
     last =
@@ -90,6 +127,10 @@ final class DeploymentLog {
             ? new Assignment(last.nextVersion, last.nextVersion, 0, cause)
             : new Assignment(last.baseVersion, last.nextVersion, movedCount, cause);
     assignments.put(revision, last);
+  }
+
+  List<Completion> getCompletions() {
+    return completions;
   }
 
   int getVersion(int bucket, long revision) {

@@ -311,6 +311,15 @@ final class EvidenceLog {
         .values();
   }
 
+  /** Returns the steps at which a rollout of any function has reached its target. */
+  Stream<DeploymentLog.Completion> findRolloutCompletions() {
+    return history.rootEntries.values().stream()
+        .filter(logged -> logged.entry().hasRolloutStep())
+        .map(logged -> logged.entry().getRolloutStep().getFunction())
+        .distinct()
+        .flatMap(function -> getDeployments(function).getCompletions().stream());
+  }
+
   private DeploymentLog getDeployments(String function) {
     return deployments.computeIfAbsent(function, this::replayDeployments);
   }

@@ -7,6 +7,7 @@ import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.FencingToken;
 import dev.factd.protocol.Input;
+import dev.factd.protocol.InputKey;
 import dev.factd.protocol.ListFactsRequest;
 import dev.factd.protocol.ListedFact;
 import dev.factd.protocol.LookupResult;
@@ -117,6 +118,9 @@ public final class History {
     final int functionVersion;
     final List<Input> inputs;
     final List<Input> readInputs = new ArrayList<>();
+    // The keys of the last read, and when the node refused that.
+    List<InputKey> requestedKeys = List.of();
+    long refusalNanos = NEVER;
     final List<Outcome> outcomes = new ArrayList<>();
     @Nullable String endReason;
     @Nullable Instant commitArrival;

@@ -48,7 +48,9 @@ public final class HistoryChecker {
       long ambiguousCommitCount,
       long lookupCount,
       long waitCount,
-      long listingCount) {}
+      long listingCount,
+      long rolloutCount,
+      long blockedReaderCount) {}
 
   private static final Set<Outcome> INDEFINITE_OUTCOMES =
       Set.of(Outcome.OUTCOME_ACCEPTED, Outcome.OUTCOME_UNKNOWN, Outcome.OUTCOME_NOT_LEADER);
@@ -107,11 +109,23 @@ public final class HistoryChecker {
         checkEach(
             history.listings.stream().filter(listing -> listing.endNanos() < cutoff.timeNanos()),
             inspections::checkListing);
+    // In an incomplete history, the notice of a repair may be missing.
+    long rolloutCount =
+        checkEach(
+            log.findRolloutCompletions().filter(_ -> isComplete),
+            new RolloutChecker(log, commits.values())::checkCompletion);
     List<Commit> all =
         commits.values().stream().flatMap(versions -> versions.values().stream()).toList();
     long ambiguousCount =
         all.stream().filter(commit -> commit.evaluation().state == State.AMBIGUOUS).count();
-    return new Coverage(all.size(), ambiguousCount, lookupCount, waitCount, listingCount);
+    return new Coverage(
+        all.size(),
+        ambiguousCount,
+        lookupCount,
+        waitCount,
+        listingCount,
+        rolloutCount,
+        inspections.getBlockedReaderCount());
   }
 
   /** Returns the number of {@code operations} that it could check. */

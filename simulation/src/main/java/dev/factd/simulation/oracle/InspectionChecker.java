@@ -18,10 +18,14 @@ import dev.factd.protocol.WriteOutcome;
 import dev.factd.simulation.model.Catalog;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.oracle.History.FinishedWait;
+import dev.factd.simulation.oracle.History.Grant;
+import dev.factd.simulation.oracle.History.LeaseId;
 import dev.factd.simulation.oracle.History.Listing;
 import dev.factd.simulation.oracle.History.Lookup;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -30,9 +34,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks waits and listings against the recomputed closures. The lookups around a call tell which
- * version a fact had during it. What a failed run has read is not checked.
+ * version a fact had during it. A fact that has no commit depends on the keys of a refused read.
  */
 final class InspectionChecker {
+  /**
+   * From {@code startNanos} to {@code endNanos}, the last run of a fact had requested these keys.
+   */
+  private record BlockedReader(
+      String key, List<Key> requestedKeys, long startNanos, long endNanos) {}
+
+  private final List<BlockedReader> blockedReaders = new ArrayList<>();
+  private long blockedReaderCount;
   private final History history;
   private final Catalog catalog;
   private final EvidenceLog log;
@@ -55,6 +67,48 @@ final class InspectionChecker {
     this.log = log;
     this.lookupsByKey = Multimaps.index(lookups, Lookup::key);
     this.commitFinder = commitFinder;
+    Multimaps.index(history.grants.entrySet(), grant -> grant.getValue().key)
+        .asMap()
+        .forEach((key, grants) -> addBlockedReaders(key, List.copyOf(grants)));
+  }
+
+  /** Returns how often a wait or a listing had to cover a fact because of a refused read. */
+  long getBlockedReaderCount() {
+    return blockedReaderCount;
+  }
+
+  /** Only a later lease of the same term shows that the leader which refused the read remained. */
+  private void addBlockedReaders(String key, List<Map.Entry<LeaseId, Grant>> grants) {
+    if (log.findWrites(List.of(Key.ofFact(key)), 0, History.NEVER).findAny().isPresent()) {
+      return;
+    }
+    for (int index = 0;
+        index + 1 < grants.size() && grants.get(index).getValue().commitArrival == null;
+        index++) {
+      Grant grant = grants.get(index).getValue();
+      LeaseId id = grants.get(index).getKey();
+      LeaseId nextId = grants.get(index + 1).getKey();
+      if (id.shard() == nextId.shard() && id.token().getTerm() == nextId.token().getTerm()) {
+        blockedReaders.add(
+            new BlockedReader(
+                key,
+                grant.requestedKeys.stream().map(Key::of).toList(),
+                grant.refusalNanos,
+                grants.get(index + 1).getValue().timeNanos));
+      }
+    }
+  }
+
+  /** Returns the facts whose last run had requested one of {@code keys} throughout a call. */
+  private List<String> findBlockedReaders(List<Key> keys, long startNanos, long endNanos) {
+    List<String> readers =
+        blockedReaders.stream()
+            .filter(reader -> reader.startNanos < startNanos && endNanos < reader.endNanos)
+            .filter(reader -> !Collections.disjoint(reader.requestedKeys, keys))
+            .map(BlockedReader::key)
+            .toList();
+    blockedReaderCount += readers.size();
+    return readers;
   }
 
   /** A wait may fail only if a function that it covers may have a later version. */
@@ -136,10 +190,11 @@ final class InspectionChecker {
         unrepaired.add(lookup);
       }
     }
+    List<String> readers = findBlockedReaders(keys, wait.startNanos(), wait.endNanos());
     WAIT_COVERS_DEPENDENTS.check(
-        unrepaired.size() <= wait.progress().getFailedCount()
+        unrepaired.size() + readers.size() <= wait.progress().getFailedCount()
             && wait.progress().getStaleCount() == 0,
-        () -> wait + " ended before the repairs of " + unrepaired);
+        () -> wait + " ended before the repairs of " + unrepaired + " and " + readers);
   }
 
   void checkListing(Listing listing) {
@@ -153,10 +208,19 @@ final class InspectionChecker {
               && mayBeDependent(request, fact),
           () -> request + " does not match the listed " + fact);
     }
+    List<String> readers =
+        request.hasDependsOn() && request.getStatusesCount() == 0 && request.getFunction().isEmpty()
+            ? findBlockedReaders(
+                List.of(Key.of(request.getDependsOn())), listing.startNanos(), listing.endNanos())
+            : List.of();
     for (String key : catalog.getFactKeys()) {
+      boolean isReader =
+          readers.contains(key)
+              && key.startsWith(request.getPrefix())
+              && !Key.ofFact(key).equals(Key.of(request.getDependsOn()));
       LISTING_MATCHES_FACTS.check(
           listing.facts().stream().anyMatch(fact -> fact.getKey().equals(key))
-              || !mustMatch(listing, key),
+              || !(isReader || mustMatch(listing, key)),
           () -> listing + " omitted " + key);
     }
   }

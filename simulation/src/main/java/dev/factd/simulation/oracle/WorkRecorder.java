@@ -14,6 +14,7 @@ import dev.factd.protocol.Lease;
 import dev.factd.protocol.LeaseBatch;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.OutcomeBatch;
+import dev.factd.protocol.ReadRequest;
 import dev.factd.protocol.ReadResponse;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
@@ -62,6 +63,10 @@ final class WorkRecorder {
     for (RunStart start : request.getStartsList()) {
       startNanosByGrant.putIfAbsent(
           getGrant(start.getShard(), start.getTerm(), start.getCounter()), lastRequestNanos);
+    }
+    for (ReadRequest read : request.getReadsList()) {
+      getGrant(read.getShard(), read.getTerm(), read.getCounter()).requestedKeys =
+          read.getKeysList();
     }
     request.getReadsList().stream()
         .flatMap(read -> read.getDefinitionsList().stream())
@@ -137,6 +142,10 @@ final class WorkRecorder {
       Grant grant = getGrant(read.getShard(), read.getTerm(), read.getCounter());
       grant.inputs.addAll(read.getInputsList());
       read.getInputsList().forEach(this::recordInput);
+      if (read.getOutcome() == Outcome.OUTCOME_PARKED
+          || read.getOutcome() == Outcome.OUTCOME_DEFINITION_REFUSED) {
+        grant.refusalNanos = Math.min(grant.refusalNanos, history.scheduler.getTimeNanos());
+      }
       if (read.getOutcome() != Outcome.OUTCOME_ACCEPTED) {
         grant.markEnded("a read returned " + read.getOutcome());
       }

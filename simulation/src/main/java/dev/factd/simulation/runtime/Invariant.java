@@ -34,6 +34,8 @@ public enum Invariant {
   RECORD_EXPIRES_AFTER_TTL,
   /** A rollout moves facts only forward, up to its percentage, and never while it is paused. */
   ROLLOUT_FOLLOWS_REQUESTS,
+  /** A rollout reaches its target only once the moved facts and their dependents are repaired. */
+  ROLLOUT_COVERS_DEPENDENTS,
   /** A stale value has been outdated for at most its age, and a withdrawn one has no age. */
   STALE_AGE_IS_UPPER_BOUND,
   /** STALE and NOT_FOUND have a cause, and a version that was STALE is never VALID again. */
