@@ -18,8 +18,10 @@ final class ProgressProblems {
 
   static void addProblems(List<String> problems, ClusterSummary summary) {
     Map<StallCause, List<ShardStatus>> stalledShards = new TreeMap<>();
+    boolean hasGuard =
+        summary.findRootLeader().filter(node -> node.getGuardsCount() > 0).isPresent();
     for (ShardStatus shard : summary.getLeadingReplicas()) {
-      StallCause.findCause(shard.getLeader())
+      StallCause.findCause(shard.getLeader(), hasGuard)
           .ifPresent(
               cause -> stalledShards.computeIfAbsent(cause, _ -> new ArrayList<>()).add(shard));
     }

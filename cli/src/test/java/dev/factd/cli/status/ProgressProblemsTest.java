@@ -14,9 +14,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ProgressProblemsTest {
   private static ClusterSummary createSummary(String leaderFields) throws IOException {
+    return createSummary("", leaderFields);
+  }
+
+  private static ClusterSummary createSummary(String nodeFields, String leaderFields)
+      throws IOException {
     NodeStatus status =
         TextFormat.parse(
-            "is_ready: true topology { shards {} } root { is_leader: true } shards { replica { is_leader: true } leader { "
+            nodeFields
+                + " is_ready: true topology { shards {} } root { is_leader: true } shards { replica { is_leader: true } leader { "
                 + leaderFields
                 + " } }",
             NodeStatus.class);
@@ -58,6 +64,17 @@ class ProgressProblemsTest {
         .singleElement()
         .asString()
         .contains(expected);
+  }
+
+  @Test
+  void stallUnderAGuardDoesNotBlameTheWorkers() throws IOException {
+    ClusterSummary summary =
+        createSummary(
+            "guards { prefix: 'cost/' }",
+            "stale_count: 9 last_commit_age_ms: 12000 functions { stale_count: 9 oldest_stale_ms: 12000 worker_count: 1 }");
+    assertThat(Problems.findProblems(summary))
+        .anyMatch(problem -> problem.contains("a guard keeps repairs"))
+        .noneMatch(problem -> problem.contains("free slot"));
   }
 
   @Test

@@ -108,7 +108,7 @@ public final class MetricsExporter {
                     "The source's heartbeat has not expired"));
     addGauge("guards", tags, status.getGuardsCount(), "Evidence prefixes that are being loaded");
     addReplica("root", status.getRoot());
-    status.getShardsList().forEach(this::addShard);
+    status.getShardsList().forEach(shard -> addShard(shard, status.getGuardsCount() > 0));
     addLookups(status.getLookups());
     addHistogram(
         "repair_duration_seconds",
@@ -181,7 +181,7 @@ public final class MetricsExporter {
     addGauge("replica_applied_index", tags, replica.getAppliedIndex(), "Last applied log index");
   }
 
-  private void addShard(ShardStatus shard) {
+  private void addShard(ShardStatus shard, boolean hasGuard) {
     addReplica("shard-" + shard.getShard(), shard.getReplica());
     Tags tags = Tags.of("shard", Integer.toString(shard.getShard()));
     addGauge("facts", tags, shard.getFactCount(), "Defined facts");
@@ -189,18 +189,18 @@ public final class MetricsExporter {
     addGauge("outbox_bytes", tags, shard.getOutboxBytes(), "Size of unacknowledged notices");
     addGauge("outbox_quota_bytes", tags, shard.getOutboxQuotaBytes(), "Size at which repairs stop");
     if (shard.hasLeader()) {
-      addLeader(tags, shard.getLeader());
+      addLeader(tags, shard.getLeader(), hasGuard);
     }
   }
 
-  private void addLeader(Tags tags, LeaderStatus leader) {
+  private void addLeader(Tags tags, LeaderStatus leader, boolean hasGuard) {
     addGauge("repair_backlog", tags, leader.getStaleCount(), "Facts that are not VALID");
     addGauge(
         "last_commit_age_seconds",
         tags,
         leader.getLastCommitAgeMs() / 1e3,
         "Time since the last commit");
-    StallCause stallCause = StallCause.findCause(leader).orElse(null);
+    StallCause stallCause = StallCause.findCause(leader, hasGuard).orElse(null);
     for (StallCause cause : StallCause.values()) {
       addFlag(
           "repairs_stalled",

@@ -12,6 +12,7 @@ public enum StallCause {
       "workers hold leases, but their functions are slow or hang, or their results are rejected"),
   NO_WORKER("no worker with the function's version reaches the shard's leader"),
   INPUT_UNDEFINED("an input fact has no definition"),
+  INPUT_GUARDED("a guard keeps repairs from reading its evidence"),
   NO_LEASES("the facts wait for inputs from other shards, or no worker has a free slot");
 
   /** How long a lack of progress lasts before it is reported. */
@@ -28,7 +29,7 @@ public enum StallCause {
   }
 
   /** Returns nothing if the shard makes progress, or has only VALID and FAILED facts. */
-  public static Optional<StallCause> findCause(LeaderStatus leader) {
+  public static Optional<StallCause> findCause(LeaderStatus leader, boolean hasGuard) {
     List<FunctionStatus> overdue =
         leader.getFunctionsList().stream()
             .filter(function -> function.getStaleCount() > function.getFailedCount())
@@ -46,6 +47,9 @@ public enum StallCause {
     if (leader.getLeaseCount() > 0) {
       return Optional.of(LEASES_NOT_COMMITTED);
     }
-    return Optional.of(leader.getUndefinedInputCount() > 0 ? INPUT_UNDEFINED : NO_LEASES);
+    if (leader.getUndefinedInputCount() > 0) {
+      return Optional.of(INPUT_UNDEFINED);
+    }
+    return Optional.of(hasGuard ? INPUT_GUARDED : NO_LEASES);
   }
 }
