@@ -206,6 +206,7 @@ public final class ShardRepairs {
     checker.queueStep();
     index.compact();
     backlog.queueDueLists(now);
+    staleFacts.updateReplacedRows();
     long guardChangeCount = term.evidence().getGuardChangeCount();
     if (guardChangeCount != seenGuardChangeCount) {
       seenGuardChangeCount = guardChangeCount;

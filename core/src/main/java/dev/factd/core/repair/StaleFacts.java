@@ -16,6 +16,7 @@ import dev.factd.core.repair.worker.FunctionState;
 import dev.factd.core.repair.worker.FunctionTable;
 import dev.factd.core.wire.RunOutcome;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,8 @@ final class StaleFacts {
   /** A change with at most this many stale facts starts them all at once, and needs no rows. */
   private static final int MAX_DIRECT_TASK_COUNT = 64;
 
+  private static final int MAX_UPDATED_ROWS_PER_TICK = 4096;
+
   private final LeaderTerm term;
   private final SegmentStore segments;
   private final CauseTable causes;
@@ -37,6 +40,7 @@ final class StaleFacts {
   private final TaskLoader loader;
   private final TaskWindow window;
   private final ParkedFacts parkedFacts;
+  private boolean mayHaveReplacedRows;
 
   StaleFacts(
       LeaderTerm term,
@@ -71,12 +75,35 @@ final class StaleFacts {
     backlog.prefetchRow(factHash);
   }
 
-  /** The index has no fact that has never run, so no search finds those that lack a worker. */
+  /** The index has no fact that has never run, so no search finds those that wait for a worker. */
   void queueFactsOfReplacedVersions() {
     for (FunctionState function : functions.listReplacedVersions()) {
       tasks.onWorkerAvailable(function);
       backlog.onWorkerAvailable(function);
+      mayHaveReplacedRows = true;
     }
+    for (Task task : tasks.getAll()) {
+      if (task.isQueued() && functions.isReplaced(task.function)) {
+        updateFunction(task.hash);
+        tasks.enqueue(task, task.isExpedited);
+      }
+    }
+  }
+
+  /** Takes some READY rows of replaced versions out of the queue of those versions' workers. */
+  void updateReplacedRows() {
+    if (!mayHaveReplacedRows) {
+      return;
+    }
+    int budget = MAX_UPDATED_ROWS_PER_TICK;
+    for (RowList list : List.copyOf(backlog.getLists())) {
+      if (list.key.state() == State.READY && functions.isReplaced(list.key.function())) {
+        for (; budget > 0 && list.rowCount > 0; budget--) {
+          updateFunction(rows.getHash(backlog.getFirstRow(list)));
+        }
+      }
+    }
+    mayHaveReplacedRows = budget == 0;
   }
 
   boolean isFailed(long factHash) {

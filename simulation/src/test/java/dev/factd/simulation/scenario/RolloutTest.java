@@ -339,6 +339,28 @@ class RolloutTest {
   }
 
   @Test
+  void newFactsDoNotWaitBehindATaskThatNeedsTheirOldWorker() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.electLeader(TestCluster.SHARD_GROUP, 0);
+      new ManualWorker(
+              context,
+              0,
+              hello -> hello.addFunctionsBuilder().setFunction(READER_FUNCTION).setVersion(1))
+          .stopGrants();
+      startWorker(context, 2);
+      context.runFor(500);
+      context.defineFact("reader", createReader(Stream.of()));
+      defineFacts(context, "quote", _ -> TestCluster.createProgram(Integer.MAX_VALUE, 1, RATE));
+      context.runFor(500);
+
+      context.writeChange(setVersion(FUNCTION, 2, true));
+      context.runFor(5_000);
+
+      assertThat(getFunction(context).getStaleCount()).isZero();
+    }
+  }
+
+  @Test
   void newFactsDoNotWaitForABusyWorkerOfTheirOldVersion() {
     try (TestCluster context = new TestCluster(1)) {
       context.putEvidence("rate", 1);

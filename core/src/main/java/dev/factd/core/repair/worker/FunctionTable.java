@@ -93,7 +93,8 @@ public final class FunctionTable {
     versionsByName.values().removeIf(List::isEmpty);
   }
 
-  private boolean isReplaced(FunctionState function) {
+  /** Whether no fact requires this version any more. */
+  public boolean isReplaced(FunctionState function) {
     Deployment deployment = function.getDeployment(evidence);
     return function.getVersion() != deployment.getBaseVersion()
         && function.getVersion() != deployment.getNextVersion();
