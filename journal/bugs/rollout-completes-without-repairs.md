@@ -27,3 +27,4 @@ A fact that never had a value has no withdrawal, so for those facts a rise of th
 Many stale or FAILED facts slow a rollout, since each pass reads their records. Below that level, rollouts behave as before.
 
 **Tests.** `RolloutCompletionTest`, `RolloutTest.rolloutOutlivesElectionsAndARestartFromASnapshot` and `CommandsTest.namesAMissingWorkerVersion`.
+The simulation's oracle now checks rollouts and refused reads. Of the 300 seeds from 27,001, the old code fails 3 for a rollout, 7 for a wait and 4 for a listing. The new code passes the 1,500 from there.
