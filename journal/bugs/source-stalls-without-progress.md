@@ -18,5 +18,5 @@ Closing a TLS socket waits for one more timeout, which first doubled each delay.
 
 **Cost.** Two threads and one connection. The readers are STALE during the snapshot after an oversized transaction, and while a slot waits.
 
-**Tests.** In `SourceRecoveryTest`: `connectionThatGoesSilentWithinARowIsReplaced`, `streamOfABusySourceOutlastsTheSenderTimeout`, `snapshotOutlastsATimeoutOfTheServer`, `snapshotThatWaitsForATransactionHasItsGuardAndNoHeartbeat`.
+**Tests.** In `SourceRecoveryTest`: `connectionThatGoesSilentWithinARowIsReplaced`, `streamOfABusySourceOutlastsTheSenderTimeout`, `snapshotOutlastsTheServersTransactionTimeout`, `creationOfTheSlotOutlastsTheServersLockTimeout`, `snapshotThatWaitsForATransactionHasItsGuardAndNoHeartbeat`.
 In `PostgresSourceTest`: `largeTransactionIsOneRevisionAndALargerOneCausesASnapshot`, `oversizedValueStopsTheSourceOnlyWhileItsRowHasIt`, `missingPasswordStopsTheSource`.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.protocol.SystemKeys;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -136,26 +137,31 @@ class SourceRecoveryTest extends SourceFixture {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"transaction_timeout", "lock_timeout"})
-  void snapshotOutlastsATimeoutOfTheServer(String setting) throws Exception {
+  @Test
+  void snapshotOutlastsTheServersTransactionTimeout() throws Exception {
+    createAmounts(100_000);
+
+    try (var _ = launchWithParameter("options=-c%20transaction_timeout=200ms")) {
+      waitForSource();
+
+      assertEvidence(AMOUNT_QUERY);
+    }
+  }
+
+  @Test
+  void creationOfTheSlotOutlastsTheServersLockTimeout() throws Exception {
     createAmounts(1);
     try (Connection connection = postgres.connect();
         Statement statement = connection.createStatement()) {
-      executeSql("ALTER DATABASE postgres SET " + setting + " = '1s'");
-      // The creation of the slot then waits.
       statement.execute("BEGIN; SELECT pg_current_xact_id()");
-      try (var _ = launchSource(AMOUNT_TABLE)) {
-        String query =
-            "SELECT pid, 1 FROM pg_locks WHERE waitstart < clock_timestamp() - interval '1.2s'";
-        waitUntilAsserted(() -> assertThat(statement.executeQuery(query).next()).isTrue());
+      try (var _ = launchWithParameter("options=-c%20lock_timeout=100ms")) {
+        String query = "SELECT pid, 1 FROM pg_locks WHERE waitstart < now() - interval '500ms'";
+        waitUntilAsserted(() -> assertThat(postgres.queryMap(query)).isNotEmpty());
 
         statement.execute("COMMIT");
 
         waitForSource();
         assertEvidence(AMOUNT_QUERY);
-      } finally {
-        statement.execute("ALTER DATABASE postgres RESET " + setting + "; COMMIT");
       }
     }
   }
@@ -234,7 +240,8 @@ class SourceRecoveryTest extends SourceFixture {
     executeSql("CREATE TABLE @ (id int PRIMARY KEY, amount text);" + (isInSnapshot ? insert : ""));
     try (SilentProxy proxy = new SilentProxy(postgres.getPort())) {
       List<String> arguments = createArguments("", AMOUNT_TABLE);
-      replaceInConfig(":\\d+/postgres\\?", ":" + proxy.getPort() + "/postgres?socketTimeout=3&");
+      String parameter = isInSnapshot ? "socketTimeout=3&" : "";
+      replaceInConfig(":\\d+/postgres\\?", ":" + proxy.getPort() + "/postgres?" + parameter);
       try (var _ = new Connector(arguments)) {
         waitForSource();
         if (!isInSnapshot) {
@@ -245,6 +252,12 @@ class SourceRecoveryTest extends SourceFixture {
         assertEvidence(AMOUNT_QUERY);
       }
     }
+  }
+
+  private Connector launchWithParameter(String urlParameter) throws IOException {
+    List<String> arguments = createArguments("", AMOUNT_TABLE);
+    replaceInConfig("/postgres\\?", "/postgres?" + urlParameter + "&");
+    return new Connector(arguments);
   }
 
   private void setStandbyNames(String names) throws SQLException {
