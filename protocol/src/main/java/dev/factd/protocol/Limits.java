@@ -10,6 +10,12 @@ public final class Limits {
   /** Keys, changes, conditions or definitions in one request. */
   public static final int MAX_BATCH_COUNT = 16_384;
 
+  /** The writes, results, reads, starts or acknowledgements in one message of a stream. */
+  public static final int MAX_ELEMENT_COUNT = 65_536;
+
+  /** The encoded size of one lookup. */
+  public static final int MAX_LOOKUP_BYTES = 32 << 20;
+
   /** The encoded size of one write or define request. */
   public static final int MAX_REQUEST_BYTES = 8 << 20;
 

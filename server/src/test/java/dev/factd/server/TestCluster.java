@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.launcher.JavaProcess;
+import dev.factd.launcher.JvmProfile;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.PortReservation;
 import dev.factd.server.security.GenerateCredentialsCommand;
@@ -41,6 +42,7 @@ public final class TestCluster implements AutoCloseable {
   private final int nodeCount;
   private final PortReservation ports;
   private final List<JavaProcess> processes = new ArrayList<>();
+  private JvmProfile profile = JvmProfile.CLIENT;
   private SSLContext sslContext;
   private HttpClient httpClient = HttpClient.newHttpClient();
 
@@ -67,6 +69,11 @@ public final class TestCluster implements AutoCloseable {
     sslContext = SSLContext.getInstance("TLS");
     sslContext.init(null, new TrustManager[] {trustManager}, null);
     httpClient = HttpClient.newBuilder().sslContext(sslContext).build();
+  }
+
+  /** Nodes that start after this call have the collector and the limits of a real node. */
+  void useNodeProfile() {
+    profile = JvmProfile.NODE;
   }
 
   void generateCredentials(String directoryName, String... flags) {
@@ -109,6 +116,7 @@ public final class TestCluster implements AutoCloseable {
         JavaProcess.builder(
                 TestCluster.class.getName(),
                 directory.resolve("process-" + processes.size() + ".log"))
+            .setProfile(profile)
             .addJvmOptions(List.of(jvmOptions))
             .addArguments("--node-id", "" + nodeId, "--nodes", formatNodes())
             .addArguments("--auto-init", "--shards", "" + shardCount)

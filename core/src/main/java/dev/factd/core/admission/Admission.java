@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 
 /** Bounds the work of one kind that a node has accepted and not finished. Thread-safe. */
 public final class Admission {
-  // Counted for each request beside its encoded size.
+  // Counted for each request beside its decoded size.
   private static final long REQUEST_OVERHEAD_BYTES = 1024;
 
   private final String unit;
@@ -37,7 +37,7 @@ public final class Admission {
 
   /** Acquires the bytes that a request takes, and returns their number. */
   public long acquireRequest(Message request) {
-    long byteCount = request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
+    long byteCount = DecodedSizes.estimateBytes(request) + REQUEST_OVERHEAD_BYTES;
     acquire(byteCount);
     return byteCount;
   }

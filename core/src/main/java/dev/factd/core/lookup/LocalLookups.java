@@ -47,7 +47,7 @@ final class LocalLookups {
 
     /** The request itself counts as one key. */
     int getCost() {
-      return keys.size() + 1;
+      return keys.size() * call.keyWeight + 1;
     }
   }
 

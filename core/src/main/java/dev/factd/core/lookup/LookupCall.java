@@ -24,6 +24,12 @@ final class LookupCall {
           .setMessage("the lookup's timeout ended before a barrier completed")
           .build();
 
+  /** A key of this length takes about as much heap as the objects of its lookup. */
+  private static final int KEY_LENGTH_PER_WEIGHT = 128;
+
+  /** What each key counts toward the node's limits of keys. It is above 1 for long keys. */
+  final int keyWeight;
+
   final boolean hasWait;
   final boolean includesStaleValue;
   final boolean includesRevisions;
@@ -55,6 +61,12 @@ final class LookupCall {
     this.nodeId = nodeId;
     this.loop = loop;
     this.counters = counters;
+    long totalLength = 0;
+    for (int index = 0; index < request.getKeysCount(); index++) {
+      totalLength += request.getKeys(index).length();
+    }
+    keyWeight =
+        1 + (int) (totalLength / Math.max(1, request.getKeysCount()) / KEY_LENGTH_PER_WEIGHT);
     hasWait = request.getWaitMs() != 0;
     includesStaleValue = request.getIncludeStaleValue() || request.hasMaxStaleAgeMs();
     maxStaleAgeMillis =

@@ -128,7 +128,7 @@ final class ShardForwarder {
   void addLookup(String text, LookupCall call, int index, long now) {
     delayLimit.checkQueue(
         unsentKeys.size(), unsentKeys.isEmpty() ? now : unsentKeys.element().updateNanos, now);
-    counters.getForwardedKeys(call).acquire(1);
+    counters.getForwardedKeys(call).acquire(call.keyWeight);
     lookupCount++;
     Key key = keys.computeIfAbsent(text, _ -> new Key(text, now));
     key.includesStaleValue |= call.includesStaleValue;
@@ -236,7 +236,7 @@ final class ShardForwarder {
   /** Call before the lookup's result is added to its call. */
   private void finishLookup(Lookup lookup) {
     lookupCount--;
-    counters.getForwardedKeys(lookup.call).release(1);
+    counters.getForwardedKeys(lookup.call).release(lookup.call.keyWeight);
     if (callsWithResults.peekLast() != lookup.call) {
       callsWithResults.add(lookup.call);
     }

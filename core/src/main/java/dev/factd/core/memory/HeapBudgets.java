@@ -58,6 +58,10 @@ public final class HeapBudgets {
 
   /** Returns the bytes that a node's unfinished requests may have. */
   public long getMaxRequestBytes() {
+    return computeMaxRequestBytes(heapBytes);
+  }
+
+  public static long computeMaxRequestBytes(long heapBytes) {
     return Math.clamp(heapBytes / REQUEST_DIVISOR, MIN_REQUEST_BYTES, MAX_REQUEST_BYTES);
   }
 

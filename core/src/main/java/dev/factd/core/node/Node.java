@@ -215,6 +215,7 @@ public final class Node implements NodeApi {
         request,
         () -> {
           Requests.checkCursor(request.getCursor());
+          Requests.checkPrefix("prefix", request.getPrefix());
           return calls.readAfterBarrier(
               () -> EvidenceReader.scanRecords(member.getEvidence(), request));
         });
@@ -316,6 +317,7 @@ public final class Node implements NodeApi {
         request,
         () -> {
           Requests.checkCursor(request.getCursor());
+          Requests.checkPrefix("prefix", request.getPrefix());
           return calls.callAfterBarrier(
               () -> FactScans.scanPage(member.calls, member.getShardMap(), request));
         });

@@ -292,6 +292,11 @@ final class FactdService extends FactdGrpc.FactdImplBase {
       WriteRequests requests,
       Cancellation streamCancellation,
       Session.Sink<WriteResponses> sink) {
+    WriteResponses refusals = RefusedWrites.findRefusals(requests, node.getNodeId());
+    if (refusals != null) {
+      sink.sendResponse(refusals);
+      return;
+    }
     long deadlineNanos =
         System.nanoTime()
             + TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(requests.getTimeoutMs()));

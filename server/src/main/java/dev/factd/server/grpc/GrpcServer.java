@@ -1,6 +1,7 @@
 package dev.factd.server.grpc;
 
 import com.google.common.base.Throwables;
+import dev.factd.core.admission.Admission;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.root.TermHistory;
 import dev.factd.protocol.Limits;
@@ -11,6 +12,7 @@ import dev.factd.server.security.Authorizer;
 import io.grpc.BindableService;
 import io.grpc.Server;
 import io.grpc.ServerInterceptor;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.netty.channel.Channel;
@@ -22,6 +24,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -60,6 +63,16 @@ public final class GrpcServer implements Closeable {
     this.address = address;
     StreamLimiter streamLimiter = new StreamLimiter();
     UploadLimiter uploadLimiter = new UploadLimiter();
+    Admission decodingBudget = RequestDecoder.createBudget();
+    List<ServerServiceDefinition> services =
+        Stream.concat(
+                Stream.of(
+                    new FactdService(node),
+                    new HealthService(new HealthProbe(node)),
+                    ProtoReflectionServiceV1.newInstance()),
+                Stream.of(otherServices))
+            .map(service -> MalformedRequestInterceptor.wrapService(service, decodingBudget))
+            .toList();
     server =
         NettyServerBuilder.forAddress(address)
             .channelFactory(GrpcServer::createListener)
@@ -76,12 +89,7 @@ public final class GrpcServer implements Closeable {
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .sslContext(sslContext)
-            .addService(MalformedRequestInterceptor.wrapService(new FactdService(node)))
-            .addService(
-                MalformedRequestInterceptor.wrapService(new HealthService(new HealthProbe(node))))
-            .addServices(
-                Stream.of(otherServices).map(MalformedRequestInterceptor::wrapService).toList())
-            .addService(ProtoReflectionServiceV1.newInstance())
+            .addServices(services)
             .intercept(uploadLimiter)
             .intercept(new HistoryInterceptor(node, history, ConnectionLoop::getCurrent))
             // The last interceptor runs first, so a relayed call keeps the epoch of its target.

@@ -1,14 +1,9 @@
 package dev.factd.server.grpc;
 
-import com.google.common.io.ByteStreams;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import dev.factd.core.api.MessageDecoder;
-import dev.factd.core.repair.worker.WorkRequests;
-import dev.factd.protocol.WorkRequest;
+import dev.factd.core.admission.Admission;
 import io.grpc.BindableService;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
-import io.grpc.KnownLength;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -18,30 +13,22 @@ import io.grpc.ServerInterceptors;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
-import io.grpc.Status;
-import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 
 /**
- * Discards the unknown fields of requests, and refuses a request that does not parse with
- * INVALID_ARGUMENT. By itself gRPC logs a stack trace and answers UNKNOWN, which in this API means
- * that a change may have been applied.
+ * Decodes requests with a {@link RequestDecoder}, and ends a call at a request that it refuses. By
+ * itself gRPC logs a stack trace and answers UNKNOWN, which in this API means that a change may
+ * have been applied.
  */
 final class MalformedRequestInterceptor implements ServerInterceptor {
-  /** The parser allocates a buffer of this size for each stream. */
-  private static final int STREAM_BUFFER_BYTES = 4096;
-
-  /** Each result of such a request keeps all its bytes in memory. */
-  private static final int MAX_FLAT_WORK_REQUEST_BYTES = 128 << 10;
-
-  /** Makes the parse failures of {@code service}'s requests reach this interceptor. */
-  static ServerServiceDefinition wrapService(BindableService service) {
+  /** Makes the refusals of {@code service}'s requests reach this interceptor. */
+  static ServerServiceDefinition wrapService(BindableService service, Admission budget) {
     ServerServiceDefinition original = service.bindService();
     List<ServerMethodDefinition<?, ?>> methods =
         original.getMethods().stream()
-            .<ServerMethodDefinition<?, ?>>map(MalformedRequestInterceptor::wrapMethod)
+            .<ServerMethodDefinition<?, ?>>map(method -> wrapMethod(method, budget))
             .toList();
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder(original.getServiceDescriptor().getName())
@@ -52,18 +39,14 @@ final class MalformedRequestInterceptor implements ServerInterceptor {
     return ServerInterceptors.intercept(wrapped.build(), new MalformedRequestInterceptor());
   }
 
-  static Status toStatus(InvalidProtocolBufferException cause) {
-    return Status.INVALID_ARGUMENT.withDescription("malformed request: " + cause.getMessage());
-  }
-
   // ServerInterceptors.useInputStreamMessages would also copy every response twice.
   @SuppressWarnings("unchecked") // The interceptor passes only parsed requests to the handler.
   private static <Q, R> ServerMethodDefinition<Object, R> wrapMethod(
-      ServerMethodDefinition<Q, R> definition) {
+      ServerMethodDefinition<Q, R> definition, Admission budget) {
     MethodDescriptor<Q, R> method = definition.getMethodDescriptor();
     var original = (MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller();
     Message prototype = (Message) Objects.requireNonNull(original.getMessagePrototype());
-    MessageDecoder<?> decoder = new MessageDecoder<>(prototype.getParserForType());
+    RequestDecoder decoder = new RequestDecoder(prototype, budget);
     MethodDescriptor.Marshaller<Object> marshaller =
         new MethodDescriptor.Marshaller<>() {
           @Override
@@ -73,30 +56,12 @@ final class MalformedRequestInterceptor implements ServerInterceptor {
 
           @Override
           public Object parse(InputStream stream) {
-            try {
-              int length = stream instanceof KnownLength ? stream.available() : Integer.MAX_VALUE;
-              if (prototype instanceof WorkRequest && length < MAX_FLAT_WORK_REQUEST_BYTES) {
-                return WorkRequests.decode(readBytes(stream, length));
-              }
-              return length < STREAM_BUFFER_BYTES
-                  ? decoder.decodeRequest(readBytes(stream, length))
-                  : decoder.decodeRequest(stream);
-            } catch (InvalidProtocolBufferException e) {
-              return e;
-            } catch (IOException e) {
-              return new InvalidProtocolBufferException(e);
-            }
+            return decoder.decodeRequest(stream);
           }
         };
     return ServerMethodDefinition.create(
         method.toBuilder(marshaller, method.getResponseMarshaller()).build(),
         (ServerCallHandler<Object, R>) definition.getServerCallHandler());
-  }
-
-  private static byte[] readBytes(InputStream stream, int length) throws IOException {
-    byte[] bytes = new byte[length];
-    ByteStreams.readFully(stream, bytes);
-    return bytes;
   }
 
   @Override
@@ -106,15 +71,18 @@ final class MalformedRequestInterceptor implements ServerInterceptor {
       private boolean isRefused;
 
       @Override
+      @SuppressWarnings("unchecked") // A substitute has the type of the method's requests.
       public void onMessage(Q message) {
         if (isRefused) {
           return;
         }
-        if (message instanceof InvalidProtocolBufferException cause) {
-          isRefused = true;
-          call.close(toStatus(cause), new Metadata());
-        } else {
+        if (!(message instanceof RequestDecoder.Refusal refusal)) {
           super.onMessage(message);
+        } else if (refusal.substitute() != null) {
+          super.onMessage((Q) refusal.substitute());
+        } else {
+          isRefused = true;
+          call.close(refusal.status(), new Metadata());
         }
       }
 

@@ -1,7 +1,6 @@
 package dev.factd.server.grpc;
 
 import com.google.common.base.Throwables;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.factd.protocol.Headers;
 import io.grpc.CallOptions;
@@ -119,13 +118,9 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
     queueStep(() -> relayRequest(request));
   }
 
-  /**
-   * A request that does not parse arrives as its exception; see {@link
-   * MalformedRequestInterceptor}.
-   */
   private void relayRequest(Q request) {
-    if (request instanceof InvalidProtocolBufferException cause) {
-      close(MalformedRequestInterceptor.toStatus(cause));
+    if (request instanceof RequestDecoder.Refusal refusal) {
+      close(refusal.status());
     } else if (tryCountRequest((MessageLite) request)) {
       Objects.requireNonNull(outbound).sendMessage(request);
       needsRequest = true;

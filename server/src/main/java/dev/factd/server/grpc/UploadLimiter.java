@@ -10,6 +10,8 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +33,27 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
     private @Nullable ServerCall<?, ?> call;
     private long byteCount;
     private volatile boolean isRefused;
+    // Not null while the node's service may hold a decoded request without having seen it.
+    private @Nullable List<Runnable> completionActions;
 
     synchronized void startCounting(ServerCall<?, ?> unaryCall) {
       call = unaryCall;
+      completionActions = new ArrayList<>();
+    }
+
+    synchronized void runAfterCompletion(Runnable action) {
+      if (completionActions == null) {
+        action.run();
+      } else {
+        completionActions.add(action);
+      }
+    }
+
+    synchronized void completeUpload() {
+      if (completionActions != null) {
+        completionActions.forEach(Runnable::run);
+        completionActions = null;
+      }
     }
 
     @Override
@@ -66,6 +86,7 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
     @Override
     public void streamClosed(Status status) {
       stopCounting();
+      completeUpload();
     }
 
     private synchronized void stopCounting() {
@@ -73,6 +94,14 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
       byteCount = 0;
       call = null;
     }
+  }
+
+  /**
+   * Runs {@code action} once the service has the request of the current call. gRPC holds that of a
+   * unary call until the client half-closes it.
+   */
+  static void runAfterUpload(Runnable action) {
+    Objects.requireNonNull(UPLOAD.get()).runAfterCompletion(action);
   }
 
   @Override
@@ -102,6 +131,7 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
         if (!upload.isRefused) {
           super.onHalfClose();
         }
+        upload.completeUpload();
       }
     };
   }

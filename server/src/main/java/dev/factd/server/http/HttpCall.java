@@ -22,6 +22,11 @@ final class HttpCall implements AutoCloseable {
   /** JSON is larger than the encoded request, whose limit the node checks. */
   static final int MAX_BODY_BYTES = 2 * Limits.MAX_REQUEST_BYTES;
 
+  /** The objects of a JSON token take as much heap as a text of this size does in its body. */
+  private static final int TOKEN_BYTES = 24;
+
+  private static final int MIN_COUNTED_BODY_BYTES = 4 << 10;
+
   private static final String JSON_TYPE = "application/json";
 
   private final HttpExchange exchange;
@@ -129,7 +134,11 @@ final class HttpCall implements AutoCloseable {
       throw new HttpException(
           415, "INVALID_ARGUMENT", "the header 'Content-Type: " + JSON_TYPE + "' is required");
     }
-    return ProtoJsonParser.mergeJson(readBody(MAX_BODY_BYTES), builder);
+    byte[] json = readBody(MAX_BODY_BYTES);
+    if (json.length >= MIN_COUNTED_BODY_BYTES) {
+      reserveBodyBytes(TOKEN_BYTES * ProtoJsonParser.countTokens(json));
+    }
+    return ProtoJsonParser.mergeJson(json, builder);
   }
 
   byte[] readBody(int maxByteCount) throws IOException {
@@ -151,7 +160,8 @@ final class HttpCall implements AutoCloseable {
   private void reserveBodyBytes(int byteCount) {
     if (!bodyBudget.tryAcquire(byteCount)) {
       throw new HttpException(
-          ErrorCode.ERROR_CODE_OVERLOADED, "too many large HTTP requests are in progress");
+          ErrorCode.ERROR_CODE_OVERLOADED,
+          "too many large HTTP requests are in progress for the node's heap");
     }
     reservedByteCount += byteCount;
   }

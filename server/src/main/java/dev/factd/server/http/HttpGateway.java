@@ -47,6 +47,14 @@ public final class HttpGateway {
   private static final int MAX_CONNECTION_COUNT = 2048;
   private static final int DESCRIPTOR_DIVISOR = 8;
   private static final int MAX_HEAD_BYTES = 32 << 10;
+
+  /** A body takes about four times its size while it is parsed. */
+  private static final int BODY_BUDGET_BYTES =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 16,
+          3 * HttpCall.MAX_BODY_BYTES / 2,
+          8 * HttpCall.MAX_BODY_BYTES);
+
   private static final int IO_THREAD_COUNT = 2;
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
 
@@ -61,7 +69,7 @@ public final class HttpGateway {
   private final Duration writeTimeout;
   private final List<Route> routes;
   private final ResponseBudget responseBudget = new ResponseBudget();
-  private final Semaphore bodyBudget = new Semaphore(8 * HttpCall.MAX_BODY_BYTES);
+  private final Semaphore bodyBudget = new Semaphore(BODY_BUDGET_BYTES);
 
   public HttpGateway(
       HttpConfig config, NodeApi node, Supplier<TermHistory> history, GatewayService service) {

@@ -4,6 +4,7 @@ import static dev.factd.server.http.HttpException.createInvalidArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -50,10 +51,29 @@ final class ProtoJsonParser {
       mergeObject(MAPPER.readTree(json), builder, "body");
       return builder;
     } catch (IOException e) {
-      String cause =
-          e instanceof JsonProcessingException error ? error.getOriginalMessage() : e.getMessage();
-      throw createInvalidArgument("the body is not valid JSON: " + cause);
+      throw createSyntaxError(e);
     }
+  }
+
+  /** It builds no tree, and copies no string. */
+  static int countTokens(byte[] json) {
+    try (JsonParser parser = MAPPER.createParser(json)) {
+      int count = 0;
+      while (parser.nextToken() != null) {
+        count++;
+      }
+      return count;
+    } catch (IOException e) {
+      throw createSyntaxError(e);
+    }
+  }
+
+  private static HttpException createSyntaxError(IOException failure) {
+    String cause =
+        failure instanceof JsonProcessingException error
+            ? error.getOriginalMessage()
+            : failure.getMessage();
+    return createInvalidArgument("the body is not valid JSON: " + cause);
   }
 
   /** Parses a scalar from text, such as a query parameter's. */
