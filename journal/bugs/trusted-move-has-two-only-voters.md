@@ -9,6 +9,6 @@ own epoch, and took the leadership back. The source's commits were lost, among t
 **Fix.** A trusted replica whose newest configuration has one voter first asks the other hosts that the layout names, until the trust timeout of 2 s. The one with the newer log continues.
 A host that starts later asks too, and then finds the other's epoch.
 
-**Not changed.** Without a flag, the only replica of a shard cannot detect an old disk, as `docs/guarantees.md` says. Two trusted hosts that cannot reach each other for 2 s still skip the wait, like any trusted replicas.
+**Not changed.** Without a flag, the only replica of a shard cannot detect an old disk, as `docs/guarantees.md` says. Two trusted hosts that cannot reach each other were [fixed later](trusted-hosts-of-a-move-behind-a-partition.md).
 
 **Test.** `RecoveryEpochTest.trustedSourceAndDestinationOfAMoveContinueOneLog`. Over 10 seeds and 7 start intervals, the old code lost the definition 12 times and refused the lookup 4 times. The new code passed 200 of 200.

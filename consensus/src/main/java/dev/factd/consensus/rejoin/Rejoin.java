@@ -234,7 +234,10 @@ public final class Rejoin {
     if (isRestored()) {
       return;
     }
-    if (++tickCount >= TRUST_TIMEOUT_TICKS && override.isDiskTrusted() && lowerBound == null) {
+    if (++tickCount >= TRUST_TIMEOUT_TICKS
+        && override.isDiskTrusted()
+        && lowerBound == null
+        && listSilentSources().isEmpty()) {
       setLowerBound(newestState.membership(), round);
     } else if (tickCount >= FOUNDING_TIMEOUT_TICKS && isNewGroup && lowerBound == null) {
       host.adoptTerm(1);
@@ -630,6 +633,14 @@ public final class Rejoin {
         return new Wait("no replica that replied has a log; waiting for nodes " + voters, voters);
       }
     }
+    Set<Integer> sourceIds = listSilentSources();
+    if (!sourceIds.isEmpty()) {
+      return new Wait(
+          "waiting for nodes "
+              + sourceIds
+              + ", from which this shard is moving and which may have continued it; start them, or see --force-members",
+          sourceIds);
+    }
     if (override.isDiskTrusted() && newestState.membership().listAllVoters().size() == 1) {
       // On disks of different ages, the source and the destination of a move may each be the only
       // voter. Both would start an epoch, and the later one would discard the other's commits.
@@ -667,6 +678,19 @@ public final class Rejoin {
           targets);
     }
     return null;
+  }
+
+  /**
+   * Returns the silent source of a move whose trusted destination is the only voter on its disk.
+   * The source skips its own wait at the trust timeout, so the destination never does.
+   */
+  private Set<Integer> listSilentSources() {
+    List<Integer> sourceIds = knownMembers.members().voters();
+    return override.isDiskTrusted()
+            && !sourceIds.contains(nodeId)
+            && newestState.membership().listAllVoters().equals(Set.of(nodeId))
+        ? round.listSilentNodes(sourceIds)
+        : Set.of();
   }
 
   /** The failed voter has missed a takeover, and the survivor's disk may predate it. */

@@ -271,6 +271,18 @@ class RecoveryEpochTest {
   @ParameterizedTest
   @CsvSource({"1, 0", "3, 1500", "7, 1500", "5, 2100", "1, 2500", "1, 3000", "9, 4500", "8, 10000"})
   void trustedSourceAndDestinationOfAMoveContinueOneLog(long seed, int startIntervalMillis) {
+    assertTrustedHostsOfAMoveKeepADefinition(seed, startIntervalMillis, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 500", "3, 3000"})
+  void trustedHostsOfAMoveThatCannotReachEachOtherContinueOneLog(
+      long seed, int startIntervalMillis) {
+    assertTrustedHostsOfAMoveKeepADefinition(seed, startIntervalMillis, 15_000);
+  }
+
+  private static void assertTrustedHostsOfAMoveKeepADefinition(
+      long seed, int startIntervalMillis, int partitionMillis) {
     TestCluster context = TestCluster.startWithSpareNode(seed, 1);
     SimulatedConsensus consensus = context.cluster.getConsensus();
     context.defineQuote();
@@ -287,6 +299,10 @@ class RecoveryEpochTest {
     List.of(0, 1).forEach(context.cluster::crashNode);
     context.healNetwork();
     consensus.replaceDisk(0, oldDisk);
+    if (partitionMillis > 0) {
+      context.network.dropMessages((_, _, channel) -> channel == SHARD_GROUP);
+      context.scheduler.schedule(partitionMillis * Scheduler.MILLISECOND, context::healNetwork);
+    }
 
     context.cluster.startWithRecoveryFlag(0, Set.of());
     context.scheduler.schedule(
