@@ -31,4 +31,4 @@ A node whose replica lacks a committed entry stays unready for as long as that s
 
 **What remains.** If every process that has heard of a commit restarts, and the old copies have the last demotion, no input shows the loss.
 
-**Tests.** `DiskReplacementTest`, with empty and old disks, beside a dead node and beside a hung disk.
+**Tests.** `DiskReplacementTest`, with empty and old disks, with a subscriber, beside a dead node and beside a hung disk.

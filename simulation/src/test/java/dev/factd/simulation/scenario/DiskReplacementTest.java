@@ -54,6 +54,29 @@ class DiskReplacementTest {
     }
   }
 
+  /** The oracle checks that the subscriber gets every commit, and no version twice. */
+  @Test
+  void replacementAfterReadinessKeepsCommitsAndTheirVersions() {
+    try (TestCluster context = startCluster()) {
+      context.defineQuote();
+      context.startWorker();
+      context.waitUntilValid("quote");
+      context.cluster.crashNode(2);
+      defineFactsAfterDemotion(context);
+      context.putEvidence("rate", 2);
+      long version = context.waitUntilValid("quote").getVersion();
+
+      replaceDisk(context, 1, new Disk());
+      context.waitUntilReady(1);
+      replaceDisk(context, 0, new Disk());
+      context.cluster.startNode(2);
+      NODE_IDS.forEach(context::waitUntilReady);
+
+      assertThat(context.waitUntilValid("quote").getVersion()).isEqualTo(version);
+      assertThat(context.collectNotices("quote")).hasSize(2);
+    }
+  }
+
   /** The restart of node 1 leaves only the layout with a record of the lost entries. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

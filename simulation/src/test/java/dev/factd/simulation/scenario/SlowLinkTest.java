@@ -10,6 +10,7 @@ import dev.factd.protocol.Change;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.RaftSettings;
+import dev.factd.simulation.runtime.Network;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -79,11 +80,16 @@ class SlowLinkTest {
       context.cluster.crashNode(1);
       context.runFor(10_000);
       context.network.setSendDelay(1, 900 * MILLISECOND);
+      // Just after a download, no request is old yet. Without heartbeats, that moment passes.
+      context.network.dropMessages(TestCluster.matchNode(1, Network.PEER_CHANNEL));
 
       context.cluster.startNode(1);
 
       for (int index = 0; !context.getStatus(1).getIsReady(); index++) {
         assertThat(index).as("writes at intervals of 100 ms").isLessThan(600);
+        if (index == 150) {
+          context.healNetwork();
+        }
         context.putEvidence("rate", index);
         context.runFor(100);
       }
