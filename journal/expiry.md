@@ -16,6 +16,9 @@ Each root entry has a stamp. A new leader continues from the last entry's stamp,
 last entry: a better estimate from an earlier one would jump relative to the last, whose puts would then expire early. A node that restarts loses the time
 since that entry, so the leader logs an empty entry each second while any record has a deadline.
 
+A leader that has seen no entry of a running leader since its start adds the wall-clock time since the last entry; see
+[the bug](bugs/restore-revives-expired-evidence.md).
+
 An expiry names the revision of the put that it ends, so a renewal that precedes it in the log wins.
 
 ## Finding due records

@@ -12,6 +12,9 @@ import java.util.Arrays;
  * has only lower bounds, so a renewal or a delete does not update it. Runs on the node loop.
  */
 final class DeadlineTable {
+  /** Bounds the time for which a search delays the node loop. */
+  static final int MAX_BUCKETS_PER_STEP = 16_384;
+
   /** A bucket has 16 to 32 slots, however many of them are occupied. */
   private static final int MIN_BUCKET_BYTES = 256;
 
@@ -100,12 +103,31 @@ final class DeadlineTable {
     return true;
   }
 
+  /**
+   * Returns the first tag from {@code firstTag} on that may have a deadline of at most {@code
+   * millis}, or {@link LongTable#TAG_LIMIT}. One call reads a bounded number of buckets.
+   */
+  long skipLaterDeadlines(long firstTag, long millis) {
+    long endTag =
+        Math.min(LongTable.TAG_LIMIT, firstTag + MAX_BUCKETS_PER_STEP * getTagsPerBucket());
+    for (long tag = firstTag; tag < endTag; tag += getTagsPerBucket()) {
+      loadBucket(tag);
+      for (int index = 0; index < bucketHashes.size(); index++) {
+        if (deadlines.get(bucketHashes.getLong(index)) <= millis) {
+          return tag;
+        }
+      }
+    }
+    return endTag;
+  }
+
   private long getTagsPerBucket() {
     return LongTable.TAG_LIMIT / bucketCount;
   }
 
   private void loadBucket(long firstTag) {
     bucketHashes.clear();
-    deadlines.collectRange(firstTag, firstTag + getTagsPerBucket(), bucketHashes);
+    long endTag = Math.min(LongTable.TAG_LIMIT, firstTag + getTagsPerBucket());
+    deadlines.collectRange(firstTag, endTag, bucketHashes);
   }
 }

@@ -92,7 +92,7 @@ final class EvidenceFeed {
     this.loop = loop;
     this.budgets = budgets;
     this.applier = applier;
-    clock = new LogClock(0, loop.getNanoTime());
+    clock = new LogClock(0, 0, loop.getNanoTime());
   }
 
   /** Takes the committed voters as of {@code logIndex}, unless the feed has a later entry. */
@@ -142,7 +142,7 @@ final class EvidenceFeed {
     retained.add(new Link(receivedRevision, entry, loop.getNanoTime()));
     receivedRevision = entry.getRevision();
     voters = List.of();
-    clock = new LogClock(decoded.getClockMs(), loop.getNanoTime());
+    clock = new LogClock(decoded.getClockMs(), decoded.getWallClockMs(), loop.getNanoTime());
     learnStableRevision(decoded.getStableRevision());
     retainedBytes += entry.getPayload().size();
     while (retained.size() > MAX_RETAINED_COUNT || retainedBytes > budgets.getMaxFeedBytes()) {
@@ -164,7 +164,7 @@ final class EvidenceFeed {
     unstableBytes = unstable.stream().mapToLong(kept -> kept.entry().getPayload().size()).sum();
     if (revision > receivedRevision) {
       receivedRevision = revision;
-      clock = new LogClock(state.table.getClockMillis(), loop.getNanoTime());
+      clock = new LogClock(state.table.getClockMillis(), state.table.getWallClockMillis(), loop.getNanoTime());
       voters = List.of();
       retained.clear();
       retainedBytes = 0;

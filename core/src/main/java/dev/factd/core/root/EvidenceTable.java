@@ -31,6 +31,7 @@ public final class EvidenceTable {
   private volatile long droppedThrough;
   private volatile long recoveryEpoch;
   private long clockMillis;
+  private long wallClockMillis;
 
   public long getRevision() {
     return revision;
@@ -39,6 +40,11 @@ public final class EvidenceTable {
   /** Returns the {@link LogClock} time of {@link #getRevision}. Runs on the node loop. */
   public long getClockMillis() {
     return clockMillis;
+  }
+
+  /** Returns the root leader's wall-clock time at {@link #getClockMillis}, or 0. */
+  long getWallClockMillis() {
+    return wallClockMillis;
   }
 
   /**
@@ -266,6 +272,10 @@ public final class EvidenceTable {
 
   void setClockMillis(long millis) {
     clockMillis = millis;
+  }
+
+  void setWallClockMillis(long millis) {
+    wallClockMillis = millis;
   }
 
   void setRecoveryEpoch(long epoch) {

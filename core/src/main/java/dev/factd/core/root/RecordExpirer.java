@@ -14,8 +14,6 @@ import java.util.Objects;
  */
 final class RecordExpirer {
   /** Bounds the time for which a tick delays a barrier, apart from {@link #creditCount}. */
-  private static final int MAX_BUCKETS_PER_TICK = 16_384;
-
   private static final int MAX_EXPIRIES_PER_TICK = 32_768;
 
   /** Bounds the delay of the writes that follow a backlog, apart from {@link #creditCount}. */
@@ -57,7 +55,7 @@ final class RecordExpirer {
   }
 
   void tick() {
-    long maxBucketCount = MAX_BUCKETS_PER_TICK + creditCount;
+    long maxBucketCount = DeadlineTable.MAX_BUCKETS_PER_STEP + creditCount;
     long maxExpiryCount =
         Math.clamp(MAX_UNAPPLIED_COUNT - unappliedCount, 0, MAX_EXPIRIES_PER_TICK) + creditCount;
     creditCount = 0;

@@ -19,6 +19,7 @@ public final class RootBackup {
     table.replaceRows(contents.rows());
     table.setRecoveryEpoch(header.getRecoveryEpoch());
     table.setClockMillis(header.getClockMs());
+    table.setWallClockMillis(header.getWallClockMs());
     table.dropTombstones(header.getDroppedThrough());
   }
 
@@ -37,6 +38,13 @@ public final class RootBackup {
 
   public RootSnapshotHeader getHeader() {
     return header;
+  }
+
+  /** Records expire from this time on, if release 0.6.0 has made the capture without one. */
+  public void setDefaultCaptureTime(long wallClockMillis) {
+    if (table.getWallClockMillis() == 0) {
+      table.setWallClockMillis(wallClockMillis);
+    }
   }
 
   public int getEvidenceCount() {

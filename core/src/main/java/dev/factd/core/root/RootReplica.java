@@ -56,6 +56,7 @@ public final class RootReplica implements StateMachine {
   private final HeapBudgets budgets;
   private final RootListener listener;
   private final RootState state = new RootState(new EvidenceTable());
+  private final StartupExpiry startupExpiry = new StartupExpiry(state.table);
   private final EvidenceFeed feed;
   private final SyncExchange exchange;
   private final CoalescedTask exchangeAdvance;
@@ -204,7 +205,13 @@ public final class RootReplica implements StateMachine {
   }
 
   public boolean isCaughtUp() {
-    return isCaughtUp;
+    return isCaughtUp && startupExpiry.isComplete();
+  }
+
+  private void advanceStartupExpiry() {
+    if (isCaughtUp) {
+      startupExpiry.advance(getGroup().getVotingTerm());
+    }
   }
 
   /** Returns the stable layout, or the initial one before the log has any. */
@@ -267,7 +274,9 @@ public final class RootReplica implements StateMachine {
 
   private void applyStable(long revision, RootEntry entry) {
     boolean isLayoutChange = state.isLayoutChange(entry);
+    state.table.setWallClockMillis(entry.getWallClockMs());
     RootState.Applied applied = state.applyEntry(revision, entry);
+    advanceStartupExpiry();
     listener.onRevision(revision, applied.changedHashes(), applied.writtenHashes());
     if (isLayoutChange) {
       listener.onLayoutChange(state.layout);
@@ -295,6 +304,7 @@ public final class RootReplica implements StateMachine {
 
   public void tick() {
     barrier.getPacing().setNodeCounts(getLayout().getNodesCount(), getLayout().getVotersCount());
+    advanceStartupExpiry();
     exchange.tick();
     pendingWrites.tick(barrier.isHealthy());
     state.table.getRows().freeTombstones(state.table.getDroppedThrough(), RECORDS_PER_TICK);
@@ -332,6 +342,7 @@ public final class RootReplica implements StateMachine {
               .setRevision(logIndex)
               .setPayload(UnsafeByteOperations.unsafeWrap(payload))
               .build());
+      startupExpiry.onEntryCommitted(logIndex, term);
     }
     feed.updateVoters(logIndex, members.voters());
     if (leader != null && leader.term == term) {
@@ -346,7 +357,11 @@ public final class RootReplica implements StateMachine {
 
   @Override
   public void onLeaderStart(long term) {
-    leader = new RootLeader(term, getGroup(), loop, state, barrier.getPacing(), feed.getClock());
+    LogClock clock =
+        startupExpiry.isClockCurrent()
+            ? feed.getClock()
+            : feed.getClock().addDowntime(loop.getNanoTime(), loop.getWallClockMillis());
+    leader = new RootLeader(term, getGroup(), loop, state, barrier.getPacing(), clock);
     leaderStartRevision = feed.getReceivedRevision();
     leaderTicker.startTerm(state.table.getDroppedThrough());
     RootEntry.Builder firstEntry =
@@ -392,6 +407,8 @@ public final class RootReplica implements StateMachine {
   @Override
   public void onCaughtUp() {
     isCaughtUp = true;
+    startupExpiry.onCaughtUp(feed.getReceivedRevision());
+    advanceStartupExpiry();
     // The recovery epoch has dropped the lost nodes. A later epoch must keep the nodes added since.
     survivorIds = Set.of();
     acceptedLossShards = List.of();

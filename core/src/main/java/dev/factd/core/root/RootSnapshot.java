@@ -39,6 +39,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
       state.table.setDroppedThrough(header.getDroppedThrough());
       state.table.setRevision(header.getRevision());
       state.table.setClockMillis(header.getClockMs());
+      state.table.setWallClockMillis(header.getWallClockMs());
       state.confirmedRevision = header.getConfirmedRevision();
       state.history = history;
       state.layout = header.getLayout();
@@ -59,6 +60,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
             .setDroppedThrough(state.table.getDroppedThrough())
             .setRecoveryEpoch(state.table.getRecoveryEpoch())
             .setClockMs(state.table.getClockMillis())
+            .setWallClockMs(state.table.getWallClockMillis())
             .setConfirmedRevision(state.confirmedRevision)
             .addAllTerms(state.termHistory.terms())
             .setHasStampedRows(true)

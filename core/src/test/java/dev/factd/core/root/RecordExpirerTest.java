@@ -110,7 +110,7 @@ class RecordExpirerTest {
         Reflection.newProxy(
             ConsensusGroup.class,
             (_, _, arguments) -> uncommittedPayloads.add((byte[]) arguments[1]));
-    return new RootLeader(1, group, loop, state, new Pacing(), new LogClock(0, 0));
+    return new RootLeader(1, group, loop, state, new Pacing(), new LogClock(0, 0, 0));
   }
 
   private void submitPuts(String prefix, int recordCount, int ttlMillis) {

@@ -36,7 +36,7 @@ class RootLeaderTest {
           new StoppedLoop(),
           new RootState(new EvidenceTable()),
           new Pacing(),
-          new LogClock(0, 0));
+          new LogClock(0, 0, 0));
 
   @Test
   void writesPastTheQueueLimitAreAppendedOnlyWhenTheirOriginRepeatsThem() throws IOException {

@@ -156,6 +156,7 @@ public final class BackupDirectory {
 
   private Contents readContents(Manifest manifest, int maxShardCount) throws IOException {
     RootBackup root = decodeFile(manifest, resolveRootFile(), RootBackup::new);
+    root.setDefaultCaptureTime(manifest.creationTimeMillis());
     BackupAnalyzer analyzer = new BackupAnalyzer(root.getHeader());
     analyzer.checkShardCount(maxShardCount);
     int shardCount = analyzer.getShardCount();

@@ -49,6 +49,6 @@ public class NettyEventLoop implements EventLoop {
 
   @Override
   public long getWallClockMillis() {
-    return System.currentTimeMillis();
+    return WallClock.getMillis();
   }
 }

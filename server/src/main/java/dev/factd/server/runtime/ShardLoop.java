@@ -76,7 +76,7 @@ final class ShardLoop implements EventLoop {
 
   @Override
   public long getWallClockMillis() {
-    return System.currentTimeMillis();
+    return WallClock.getMillis();
   }
 
   private void queueSlice() {

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
 import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.model.Key;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +102,52 @@ class ExpiryTest {
       context.electLeader(ROOT_GROUP, 1);
 
       assertThat(waitForExpiry(context) - startMillis).isBetween(30_000L, 31_200L);
+    }
+  }
+
+  /** With 200 further writes, the nodes start from a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void noLookupAfterAStartSeesARecordThatExpiredDuringTheStop(int writeCount) {
+    try (TestCluster context = new TestCluster(1)) {
+      context.writeChange(createPut(1, 20_000));
+      context.writeChange(createPut("fee", 1, 100_000));
+      context.defineFact(
+          "quote", TestCluster.createProgram(Integer.MAX_VALUE, 1, Key.ofEvidence("rate")));
+      context.startWorker();
+      long version = context.waitUntilValid("quote").getVersion();
+      IntStream.range(0, writeCount).forEach(index -> context.putEvidence("unread", index));
+
+      IntStream.range(0, 3).forEach(context.cluster::crashNode);
+      context.runFor(60_000);
+      IntStream.range(0, 3).forEach(context.cluster::startNode);
+
+      List<CompletableFuture<LookupResult>> lookups = new ArrayList<>();
+      for (int count = 0; count < 2_000; count++) {
+        lookups.add(context.startLookup(count % 3, "quote", 0));
+        context.runFor(3);
+      }
+      assertThat(lookups.stream().map(context::waitFor))
+          .filteredOn(result -> result.getStatus() == FactStatus.FACT_STATUS_VALID)
+          .isNotEmpty()
+          .allMatch(result -> result.getVersion() > version);
+      assertThat(context.getEvidence("fee").getTtlRemainingMs()).isBetween(30_000, 35_000);
+    }
+  }
+
+  @Test
+  void restartedLeaderWithAFastWallClockExpiresNothingEarly() {
+    try (TestCluster context = new TestCluster(1)) {
+      long startMillis = getTimeMillis(context);
+      context.writeChange(createPut(1, 10_000));
+
+      context.cluster.crashNode(1);
+      context.cluster.startNode(1);
+      context.cluster.getNode(1).getProcess().setWallClockSkewMillis(3_600_000);
+      context.waitUntilReady(1);
+      context.electLeader(ROOT_GROUP, 1);
+
+      assertThat(waitForExpiry(context) - startMillis).isBetween(10_000L, 11_200L);
     }
   }
 

@@ -36,9 +36,12 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowingConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +53,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DataDirectoryCompatibilityTest {
   /** Later than every fixture, whatever the clock of this host says. */
   private static final Instant RESTORE_TIME = Instant.parse("2100-01-01T00:00:00Z");
+
+  /** Earlier than the deadline of every expiring record in a fixture. */
+  private static final Instant NODE_TIME = Instant.parse("2027-01-11T00:00:00Z");
 
   @TempDir private Path directory;
 
@@ -69,6 +75,7 @@ class DataDirectoryCompatibilityTest {
     try (LocalCluster cluster =
         LocalCluster.builder(directory)
             .setNodeCount(1)
+            .addJvmOptions(formatClockOption(NODE_TIME))
             .addServerArguments(DISABLE_SWEEP_FLAG)
             .start()) {
       cluster.waitUntilReady(TIMEOUT);
@@ -87,6 +94,25 @@ class DataDirectoryCompatibilityTest {
   @ValueSource(strings = {"release-0.5.0", "release-0.6.0"})
   void restoredNodeServesAndRepairsStoredBackup(String fixtureName) throws Exception {
     Path fixture = findFixture(fixtureName);
+    runRestoredNode(fixture, NODE_TIME, options -> checkRestoredContent(options, fixture));
+  }
+
+  @Test
+  void restoreExpiresTheRecordsThatFellDueInTheBackup() throws Exception {
+    runRestoredNode(
+        findFixture("release-0.6.0"),
+        NODE_TIME.plus(Duration.ofDays(30)),
+        options -> {
+          try (FactdClient client = FactdClient.connect(options)) {
+            assertThat(StoredContent.listRecords(client))
+                .isNotEmpty()
+                .noneMatch(line -> line.endsWith(" expires"));
+          }
+        });
+  }
+
+  private void runRestoredNode(
+      Path fixture, Instant nodeTime, ThrowingConsumer<ClientOptions> check) throws Exception {
     try (PortReservation ports = PortReservation.reserveAny(1)) {
       NodeInfo node =
           new NodeInfoConverter().convert(LocalCluster.formatNodeAddresses(ports.getBasePort(), 1));
@@ -99,12 +125,16 @@ class DataDirectoryCompatibilityTest {
           LocalCluster.builder(directory)
               .setNodeCount(1)
               .setBasePort(ports.getBasePort())
+              .addJvmOptions(formatClockOption(nodeTime))
               .addServerArguments(DISABLE_SWEEP_FLAG, "--cluster-id=" + result.clusterId())
               .startAndWait(TIMEOUT)) {
-        checkRestoredContent(
-            ClientOptions.of(cluster.getEndpoints()).withTimeout(TIMEOUT), fixture);
+        check.accept(ClientOptions.of(cluster.getEndpoints()).withTimeout(TIMEOUT));
       }
     }
+  }
+
+  private static String formatClockOption(Instant nodeTime) {
+    return "-Dfactd.wallClockOffsetMs=" + (nodeTime.toEpochMilli() - System.currentTimeMillis());
   }
 
   private static void checkRestoredContent(ClientOptions options, Path fixture) throws IOException {

@@ -218,7 +218,7 @@ final class DataDirectoryWriterMain {
     client.define(Fixtures.createDefinition(prefix + "never-computed", "retired"));
     client.put(section + "rate", encodeNumber(20));
     client.delete(section + "removed");
-    // The time does not pass while the node is stopped.
+    // The tests open the directory with a wall clock from before this deadline.
     client.put(section + "expiring", encodeNumber(4), Duration.ofDays(20));
     writePausedRollout(section);
     writeFailedRun(section);
