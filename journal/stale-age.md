@@ -19,6 +19,10 @@ The row has its last change, and the first after a minute without one, each with
 validated revision, the change is the first that the commit lacks. The second pair covers a feed that starts after a quiet night: without it, every fact
 behind the first repair window would fall back to yesterday's commit.
 
+## Clocks
+
+The stored times are wall-clock times. [The bug entry](bugs/stale-age-too-low.md) says how steps, skew and a late commit are kept from lowering an age.
+
 ## Cost
 
 A rewritten row grows by about 12 bytes; a record's first version has no times. Applying a change reads the old row once more. A VALID lookup and a commit

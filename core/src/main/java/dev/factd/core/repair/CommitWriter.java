@@ -69,6 +69,11 @@ final class CommitWriter {
       long counter,
       boolean isSwept,
       long now) {
+    // A write may supersede the value during the barrier, and a stale age may count from this time.
+    if (now != clockNanos || clockMillis == 0) {
+      clockNanos = now;
+      clockMillis = term.evidence().getTimes().getConfirmedMillis(term.loop().getWallClockMillis());
+    }
     long revision = term.evidence().getRevision();
     computation.addTo(builder);
     Outcome outcome =
@@ -83,7 +88,7 @@ final class CommitWriter {
     MemorySize postings =
         latest.isCommitted() ? MemorySize.ZERO : DependencyIndex.estimatePostings(builder);
     byte[] segment = isClosureWide() ? replaceClosureBySegment(computation, counter) : null;
-    CommitHeader header = createHeader(latest, computation, value, revision, counter, now);
+    CommitHeader header = createHeader(latest, computation, value, revision, counter);
     RecordView commit =
         term.encoder().encodeCommit(latest, header, value, builder, computation.inputs());
 
@@ -154,16 +159,7 @@ final class CommitWriter {
   }
 
   private CommitHeader createHeader(
-      RecordView latest,
-      Computation computation,
-      ByteString value,
-      long revision,
-      long counter,
-      long now) {
-    if (now != clockNanos || clockMillis == 0) {
-      clockNanos = now;
-      clockMillis = term.loop().getWallClockMillis();
-    }
+      RecordView latest, Computation computation, ByteString value, long revision, long counter) {
     long version = term.log().getNextVersion();
     // A subscriber may hold the value of a commit that a recovery has lost.
     boolean isUnchanged =

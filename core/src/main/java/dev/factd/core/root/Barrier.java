@@ -73,6 +73,8 @@ public final class Barrier {
   private long majorityRound;
   private long completedRound;
   private long startedNanos;
+  // The start of each recent round, at its number modulo the length.
+  private final long[] roundStartNanos = new long[4096];
   private long completedNanos;
   private long probedNanos;
   // Since when rounds have been outstanding without any completing.
@@ -197,6 +199,7 @@ public final class Barrier {
       outstandingSinceNanos = startedNanos;
     }
     startedRound++;
+    roundStartNanos[(int) (startedRound % roundStartNanos.length)] = startedNanos;
     if (timedRound <= majorityRound) {
       timedRound = startedRound;
       timedStartNanos = startedNanos;
@@ -277,6 +280,10 @@ public final class Barrier {
         && !targets.isEmpty()
         && targets.getFirst().revision() <= table.getRevision()) {
       completedRound = targets.remove().round();
+      if (startedRound - completedRound < roundStartNanos.length) {
+        long startNanos = roundStartNanos[(int) (completedRound % roundStartNanos.length)];
+        table.getTimes().setConfirmedNanos(startNanos);
+      }
       completedNanos = loop.getNanoTime();
       outstandingSinceNanos = completedNanos;
       isHealthy = true;

@@ -164,7 +164,11 @@ final class EvidenceFeed {
     unstableBytes = unstable.stream().mapToLong(kept -> kept.entry().getPayload().size()).sum();
     if (revision > receivedRevision) {
       receivedRevision = revision;
-      clock = new LogClock(state.table.getClockMillis(), state.table.getWallClockMillis(), loop.getNanoTime());
+      clock =
+          new LogClock(
+              state.table.getClockMillis(),
+              state.table.getTimes().getWallClockMillis(),
+              loop.getNanoTime());
       voters = List.of();
       retained.clear();
       retainedBytes = 0;

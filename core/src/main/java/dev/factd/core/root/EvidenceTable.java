@@ -26,12 +26,12 @@ public final class EvidenceTable {
   private final AtomicLongArray recentChanges = new AtomicLongArray(RECENT_CHANGE_COUNT);
   private final AtomicLong changeCount = new AtomicLong();
   private final AtomicLong guardChangeCount = new AtomicLong();
+  private final RevisionTimes times = new RevisionTimes();
   private volatile EvidenceRows rows = new EvidenceRows(0, 0, 0);
   private volatile long revision;
   private volatile long droppedThrough;
   private volatile long recoveryEpoch;
   private long clockMillis;
-  private long wallClockMillis;
 
   public long getRevision() {
     return revision;
@@ -42,9 +42,8 @@ public final class EvidenceTable {
     return clockMillis;
   }
 
-  /** Returns the root leader's wall-clock time at {@link #getClockMillis}, or 0. */
-  long getWallClockMillis() {
-    return wallClockMillis;
+  public RevisionTimes getTimes() {
+    return times;
   }
 
   /**
@@ -272,10 +271,6 @@ public final class EvidenceTable {
 
   void setClockMillis(long millis) {
     clockMillis = millis;
-  }
-
-  void setWallClockMillis(long millis) {
-    wallClockMillis = millis;
   }
 
   void setRecoveryEpoch(long epoch) {

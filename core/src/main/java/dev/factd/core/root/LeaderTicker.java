@@ -34,6 +34,7 @@ final class LeaderTicker {
       layout.getNodesList().forEach(node -> sender.accept(node.getId(), message));
     }
     leader.expirer.tick();
+    leader.logClockStep();
     long sweptRevision = findSweptRevision(Layouts.getShardMap(layout).shardCount());
     if (sweptRevision > droppingThrough) {
       droppingThrough = sweptRevision;

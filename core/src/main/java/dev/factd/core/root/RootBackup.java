@@ -19,7 +19,7 @@ public final class RootBackup {
     table.replaceRows(contents.rows());
     table.setRecoveryEpoch(header.getRecoveryEpoch());
     table.setClockMillis(header.getClockMs());
-    table.setWallClockMillis(header.getWallClockMs());
+    table.getTimes().loadHeader(header);
     table.dropTombstones(header.getDroppedThrough());
   }
 
@@ -42,8 +42,8 @@ public final class RootBackup {
 
   /** Records expire from this time on, if release 0.6.0 has made the capture without one. */
   public void setDefaultCaptureTime(long wallClockMillis) {
-    if (table.getWallClockMillis() == 0) {
-      table.setWallClockMillis(wallClockMillis);
+    if (header.getWallClockMs() == 0) {
+      table.getTimes().loadHeader(header.toBuilder().setWallClockMs(wallClockMillis).build());
     }
   }
 

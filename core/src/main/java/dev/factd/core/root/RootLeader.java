@@ -19,6 +19,8 @@ import java.util.List;
 final class RootLeader {
   private static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+  // The next entry records a smaller step.
+  private static final long MIN_LOGGED_STEP_MILLIS = 500;
   private static final byte[] RESERVATION_PAYLOAD =
       RootEntry.newBuilder().setIsReservedIndex(true).build().toByteArray();
 
@@ -47,6 +49,8 @@ final class RootLeader {
   private long bytesInFlight;
   private int entriesInFlight;
   private long flushedNanos;
+  // The difference of the last entry's two stamps.
+  private long loggedOffsetMillis;
   private boolean isStopped;
 
   RootLeader(
@@ -83,12 +87,21 @@ final class RootLeader {
   }
 
   void appendEntry(RootEntry next) {
+    long clockMillis = getClockMillis();
+    long wallClockMillis = loop.getWallClockMillis();
+    loggedOffsetMillis = wallClockMillis - clockMillis;
     appendPayload(
         RootEntries.encodeEntry(
-            next.toBuilder()
-                .setClockMs(getClockMillis())
-                .setWallClockMs(loop.getWallClockMillis())
-                .build()));
+            next.toBuilder().setClockMs(clockMillis).setWallClockMs(wallClockMillis).build()));
+  }
+
+  /** A node that starts later learns of a step only from the log; see {@link RevisionTimes}. */
+  void logClockStep() {
+    long clockMillis = getClockMillis();
+    if (Math.abs(loop.getWallClockMillis() - clockMillis - loggedOffsetMillis)
+        >= MIN_LOGGED_STEP_MILLIS) {
+      appendEntry(RootEntry.newBuilder().setFormatVersion(RootState.FORMAT_VERSION).build());
+    }
   }
 
   long getClockMillis() {

@@ -90,6 +90,7 @@ public final class RootReplica implements StateMachine {
       HeapBudgets budgets,
       RootListener listener) {
     this.loop = loop;
+    state.table.getTimes().setLoop(loop);
     // Positive, and exact as a JSON number.
     this.foundingUid = incarnation >>> 11 | 1;
     this.termIds = new SplittableRandom(incarnation);
@@ -274,7 +275,7 @@ public final class RootReplica implements StateMachine {
 
   private void applyStable(long revision, RootEntry entry) {
     boolean isLayoutChange = state.isLayoutChange(entry);
-    state.table.setWallClockMillis(entry.getWallClockMs());
+    state.table.getTimes().recordEntry(revision, entry.getClockMs(), entry.getWallClockMs());
     RootState.Applied applied = state.applyEntry(revision, entry);
     advanceStartupExpiry();
     listener.onRevision(revision, applied.changedHashes(), applied.writtenHashes());

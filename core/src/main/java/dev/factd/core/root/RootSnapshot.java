@@ -26,6 +26,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
       EvidenceRows rows,
       List<FeedEntry> unstableEntries) {
     void replaceState(RootState state) {
+      state.table.getTimes().loadHeader(header);
       state.table.dropTombstones(header.getDroppedThrough());
       state.table.replaceRows(rows);
       // After the rows, so that a reader of the old rows has recorded the old epoch.
@@ -39,7 +40,6 @@ final class RootSnapshot implements StateMachine.Snapshot {
       state.table.setDroppedThrough(header.getDroppedThrough());
       state.table.setRevision(header.getRevision());
       state.table.setClockMillis(header.getClockMs());
-      state.table.setWallClockMillis(header.getWallClockMs());
       state.confirmedRevision = header.getConfirmedRevision();
       state.history = history;
       state.layout = header.getLayout();
@@ -60,7 +60,8 @@ final class RootSnapshot implements StateMachine.Snapshot {
             .setDroppedThrough(state.table.getDroppedThrough())
             .setRecoveryEpoch(state.table.getRecoveryEpoch())
             .setClockMs(state.table.getClockMillis())
-            .setWallClockMs(state.table.getWallClockMillis())
+            .setWallClockMs(state.table.getTimes().getWallClockMillis())
+            .addAllClockSteps(state.table.getTimes().getSteps())
             .setConfirmedRevision(state.confirmedRevision)
             .addAllTerms(state.termHistory.terms())
             .setHasStampedRows(true)

@@ -10,9 +10,13 @@ import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResult;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.SimulatedProcess;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stale value has an upper bound on how long it has been outdated. */
 class StaleAgeTest {
@@ -64,6 +68,106 @@ class StaleAgeTest {
 
       assertThat(lookUpQuote(context, 1_000_000).getStaleAgeMs()).isGreaterThan(2 * QUIET_MILLIS);
     }
+  }
+
+  /** After the second change, the time of the first is forgotten. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void ageCoversAWriteThatOverlapsTheCommit(int changeCount) {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence("rate", 1);
+      context.putEvidence("rate", 2);
+      context.defineFact(
+          "quote", TestCluster.createProgram(Integer.MAX_VALUE, 5_000, Key.ofEvidence("rate")));
+      context.startWorker();
+      context.runFor(4_990);
+
+      // The replies to the result's barrier precede the writes, and arrive after them.
+      context.network.holdMessages(
+          (_, receiver, channel) -> receiver == 2 && channel == Network.PEER_CHANNEL);
+      context.runFor(40);
+      context.network.holdMessages(Network.Filter.NONE);
+      context.network.dropMessages(
+          TestCluster.matchNode(2, TestCluster.ROOT_GROUP, Network.PEER_CHANNEL));
+      context.putEvidence("rate", 3);
+      long writeNanos = context.scheduler.getTimeNanos();
+      IntStream.range(1, changeCount).forEach(index -> context.putEvidence("rate", 3 + index));
+      context.runFor(150);
+      context.network.dropMessages(
+          (sender, receiver, channel) ->
+              channel == Network.PEER_CHANNEL
+                  ? sender == 2
+                  : channel == TestCluster.ROOT_GROUP && receiver == 2);
+      context.network.releaseMessages();
+      context.runFor(5);
+      context.healNetwork();
+      context.runFor(1_000);
+
+      long elapsedMillis = (context.scheduler.getTimeNanos() - writeNanos) / 1_000_000;
+      assertThat(lookUpQuote(context, 60_000).getStaleAgeMs())
+          .isBetween(elapsedMillis, elapsedMillis + 100);
+    }
+  }
+
+  /** The step is shorter than the age, so the difference of the two times stays positive. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ageIncludesABackwardStepOfAllWallClocks(boolean hasNewLeader) {
+    try (TestCluster context = startWithOldQuote()) {
+      context.putEvidence("rate", 2);
+      long writeNanos = context.scheduler.getTimeNanos();
+      context.runFor(5_000);
+      if (hasNewLeader) {
+        context.cluster.crashNode(1);
+      }
+      setWallClockSkew(context, -3_000);
+      context.runFor(100);
+      if (hasNewLeader) {
+        IntStream.range(0, 200).forEach(index -> context.putEvidence("unread", index));
+        context.cluster.startNode(1);
+        setWallClockSkew(context, -3_000);
+        context.waitUntilReady(1);
+        context.electLeader(TestCluster.SHARD_GROUP, 1);
+      }
+
+      long elapsedMillis = (context.scheduler.getTimeNanos() - writeNanos) / 1_000_000;
+      assertThat(lookUpQuote(context, 60_000).getStaleAgeMs())
+          .isBetween(elapsedMillis, elapsedMillis + 100);
+    }
+  }
+
+  @Test
+  void stepBeforeTheChangeAddsNothing() {
+    try (TestCluster context = startWithOldQuote()) {
+      for (long skewMillis : List.of(60_000L, 0L)) {
+        setWallClockSkew(context, skewMillis);
+        context.runFor(100);
+      }
+
+      context.putEvidence("rate", 2);
+      context.runFor(1_000);
+
+      assertThat(lookUpQuote(context, 60_000).getStaleAgeMs()).isBetween(1_000L, 1_100L);
+    }
+  }
+
+  @Test
+  void ageIsRightOnALeaderWhoseWallClockIsBehind() {
+    try (TestCluster context = startWithOldQuote()) {
+      context.cluster.getNode(TestCluster.SHARD_LEADER).getProcess().setWallClockSkewMillis(-800);
+
+      context.putEvidence("rate", 2);
+      context.runFor(1_000);
+
+      assertThat(lookUpQuote(context, 60_000).getStaleAgeMs()).isBetween(990L, 1_100L);
+    }
+  }
+
+  private static void setWallClockSkew(TestCluster context, long skewMillis) {
+    context
+        .cluster
+        .getNodes()
+        .forEach(node -> node.getProcess().setWallClockSkewMillis(skewMillis));
   }
 
   @Test
