@@ -92,7 +92,8 @@ final class WriteCoalescer {
     group.bytes = write.getSerializedSize();
     group.arrivalNanos = now;
     heldBytes += group.bytes;
-    group.deadlineNanos = now + getMaxHoldNanos(write);
+    boolean joinsGroup = Arrays.stream(keys).anyMatch(groupsByKey::containsKey);
+    group.deadlineNanos = now + getMaxHoldNanos(write, joinsGroup);
     for (long key : keys) {
       Group other = groupsByKey.get(key);
       if (other == null) {
@@ -192,17 +193,30 @@ final class WriteCoalescer {
     return keys;
   }
 
-  /** No repair gains from holding a renewal, and an abort must not wait. */
-  private boolean isUrgent(FlatChange change) {
+  /** Returns whether {@code change} only extends a time to live, and keeps its record's version. */
+  private boolean isRenewal(FlatChange change, WriteRequest request) {
     RootRecord row = change.ttlMillis() == 0 ? null : table.getRecord(change.hash());
-    return change.kind() == Change.ChangeCase.CHANGE_ROLLOUT
-        || (row != null && row.hasValue(change.value()));
+    return row != null
+        && row.hasValue(change.value())
+        && request.getConditionsList().stream()
+            .allMatch(
+                condition ->
+                    request.getKeepsUnchangedVersions()
+                        && !condition.getKeyBytes().equals(change.key()));
   }
 
-  private long getMaxHoldNanos(LoggedWrite write) {
+  /**
+   * An abort must not wait. No repair gains from holding a renewal, unless it would publish the
+   * held writes that it joins. The {@link RecordExpirer} ends that hold at the record's deadline.
+   */
+  private long getMaxHoldNanos(LoggedWrite write, boolean joinsGroup) {
     List<FlatChange> changes = new ArrayList<>(write.getKeyHashesCount());
     FlatChange.decodeChanges(write, changes);
-    if (changes.stream().allMatch(this::isUrgent)) {
+    if (changes.stream()
+        .allMatch(
+            change ->
+                change.kind() == Change.ChangeCase.CHANGE_ROLLOUT
+                    || (!joinsGroup && isRenewal(change, write.getRequest())))) {
       return 0;
     }
     long millis = TimeUnit.NANOSECONDS.toMillis(ClosureHolds.MAX_HOLD_NANOS);

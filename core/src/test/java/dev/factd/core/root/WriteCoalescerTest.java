@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.Condition;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Put;
 import dev.factd.protocol.WriteRequest;
@@ -17,6 +19,15 @@ import org.junit.jupiter.api.Test;
 class WriteCoalescerTest {
   private static final ByteString VALUE = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
   private static final int HOT_KEY_COUNT = 63;
+  private static final WriteRequest RENEWAL =
+      WriteRequest.newBuilder()
+          .addChanges(
+              Change.newBuilder().setPut(Put.newBuilder().setKey("heartbeat").setTtlMs(30_000)))
+          .build();
+  private static final Condition HEARTBEAT_CONDITION =
+      Condition.newBuilder().setKey("heartbeat").setVersion(1).build();
+
+  private final List<LoggedWrite> publishedWrites = new ArrayList<>();
 
   @Test
   void writeThatMergesAllHeldWritesFitsInOneMessage() {
@@ -42,6 +53,48 @@ class WriteCoalescerTest {
     assertThat(entries.stream().mapToInt(RootEntry::getWritesCount).sum())
         .isEqualTo(HOT_KEY_COUNT + 1);
     assertThat(entries.getLast().getSerializedSize()).isLessThan(Limits.MAX_MESSAGE_BYTES);
+  }
+
+  @Test
+  void renewalThatMakesANewVersionIsHeld() {
+    WriteCoalescer coalescer = createCoalescerWithHotKey("heartbeat");
+
+    coalescer.submitWrite(FlatChange.encodeWrite(RENEWAL));
+    coalescer.submitWrite(
+        FlatChange.encodeWrite(RENEWAL.toBuilder().addConditions(HEARTBEAT_CONDITION).build()));
+
+    assertThat(publishedWrites).containsExactly(FlatChange.encodeWrite(RENEWAL));
+  }
+
+  @Test
+  void renewalDoesNotPublishTheHeldWritesThatTestItsRecord() {
+    WriteCoalescer coalescer = createCoalescerWithHotKey("rate");
+    coalescer.submitWrite(
+        FlatChange.encodeWrite(
+            WriteRequest.newBuilder()
+                .addChanges(createPut("rate", ByteString.EMPTY))
+                .addConditions(HEARTBEAT_CONDITION)
+                .build()));
+
+    coalescer.submitWrite(FlatChange.encodeWrite(RENEWAL));
+
+    assertThat(publishedWrites).isEmpty();
+  }
+
+  /** The record of {@link #RENEWAL} exists. */
+  private WriteCoalescer createCoalescerWithHotKey(String key) {
+    RootState state = new RootState(new EvidenceTable());
+    state.applyEntry(
+        1,
+        RootEntry.newBuilder()
+            .setFormatVersion(RootState.FORMAT_VERSION)
+            .addWrites(FlatChange.encodeWrite(RENEWAL))
+            .build());
+    WriteCoalescer coalescer =
+        new WriteCoalescer(new StoppedLoop(), state, publishedWrites::addAll);
+    coalescer.recordReport(
+        RepairReport.newBuilder().addRunningKeyHashes(KeyHash.of(KeyHash.EVIDENCE, key)).build());
+    return coalescer;
   }
 
   private static Change createPut(String key, ByteString value) {
