@@ -1,13 +1,19 @@
 package dev.factd.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.ServiceDescriptorProto;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.factd.core.api.RequestException;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.ErrorDetail;
 import dev.factd.protocol.Headers;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.LookupResponse;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.protocol.WriteResponses;
+import dev.factd.server.grpc.Errors;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
@@ -35,6 +41,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Sends any bytes to any gRPC method or HTTP route of node 0, with no retry. It learns the methods
@@ -183,9 +190,27 @@ final class RawClient implements AutoCloseable {
     return routes;
   }
 
-  /** Returns the text of the strings in the responses, among other characters. */
-  static String readResponses(Call call) {
-    return ByteString.copyFrom(call.responses()).toString(UTF_8);
+  /** Returns the first error of a write or key, or else the status of the call. */
+  static Status findStatus(String method, Call call) throws InvalidProtocolBufferException {
+    ByteString responses = ByteString.copyFrom(call.responses());
+    Stream<ErrorDetail> errors =
+        method.endsWith("/StreamWrites")
+            ? WriteResponses.parseFrom(responses).getResponsesList().stream()
+                .map(WriteResponse::getError)
+            : method.contains("Lookup")
+                ? LookupResponse.parseFrom(responses).getResultsList().stream()
+                    .map(
+                        result ->
+                            ErrorDetail.newBuilder()
+                                .setCode(result.getErrorCode())
+                                .setMessage(result.getMessage())
+                                .build())
+                : Stream.empty();
+    return errors
+        .filter(error -> error.getCode() != ErrorCode.ERROR_CODE_UNSPECIFIED)
+        .findFirst()
+        .map(error -> Errors.toStatus(new RequestException(error)))
+        .orElse(call.status().join());
   }
 
   @Override

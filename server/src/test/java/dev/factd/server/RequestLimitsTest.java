@@ -8,20 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
 import dev.factd.client.FactdClient;
-import dev.factd.core.api.RequestException;
-import dev.factd.protocol.ErrorCode;
-import dev.factd.protocol.ErrorDetail;
 import dev.factd.protocol.Limits;
-import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
-import dev.factd.protocol.WriteResponse;
 import dev.factd.protocol.WriteResponses;
-import dev.factd.server.grpc.Errors;
 import io.grpc.CallOptions;
 import io.grpc.Status;
 import java.io.IOException;
@@ -179,7 +172,7 @@ final class RequestLimitsTest {
     RawClient.Call call =
         client.runCall(method, CallOptions.DEFAULT.withCompression("gzip"), List.of(request));
 
-    assertThat(findStatus(method, call).getCode())
+    assertThat(RawClient.findStatus(method, call).getCode())
         .isEqualTo(keyCount > Limits.MAX_BATCH_COUNT ? INVALID_ARGUMENT : Status.Code.OK);
   }
 
@@ -264,32 +257,9 @@ final class RequestLimitsTest {
 
   private static Status callMethod(String method, ByteString request) throws IOException {
     try (RawClient connection = new RawClient(cluster, "admin")) {
-      return findStatus(method, connection.runCall(method, CallOptions.DEFAULT, List.of(request)));
+      return RawClient.findStatus(
+          method, connection.runCall(method, CallOptions.DEFAULT, List.of(request)));
     }
-  }
-
-  /** Returns the first error of a write or key, or else the status of the call. */
-  private static Status findStatus(String method, RawClient.Call call)
-      throws InvalidProtocolBufferException {
-    ByteString responses = ByteString.copyFrom(call.responses());
-    Stream<ErrorDetail> errors =
-        method.endsWith("/StreamWrites")
-            ? WriteResponses.parseFrom(responses).getResponsesList().stream()
-                .map(WriteResponse::getError)
-            : method.contains("Lookup")
-                ? LookupResponse.parseFrom(responses).getResultsList().stream()
-                    .map(
-                        result ->
-                            ErrorDetail.newBuilder()
-                                .setCode(result.getErrorCode())
-                                .setMessage(result.getMessage())
-                                .build())
-                : Stream.empty();
-    return errors
-        .filter(error -> error.getCode() != ErrorCode.ERROR_CODE_UNSPECIFIED)
-        .findFirst()
-        .map(error -> Errors.toStatus(new RequestException(error)))
-        .orElse(call.status().join());
   }
 
   private static WriteRequest.Builder createWrite(long sequence, int changeCount) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
 import dev.factd.client.FactdClient;
 import dev.factd.client.FactdException;
 import dev.factd.client.LookupOptions;
@@ -13,11 +14,19 @@ import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.LeaseBatch;
 import dev.factd.protocol.ListFactsRequest;
+import dev.factd.protocol.Outcome;
 import dev.factd.protocol.Put;
+import dev.factd.protocol.Stage;
+import dev.factd.protocol.StagedChanges;
+import dev.factd.protocol.SystemKeys;
+import dev.factd.protocol.WorkRequest;
+import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.server.security.AddTokenCommand;
 import dev.factd.worker.Worker;
+import io.grpc.CallOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -25,6 +34,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -48,7 +59,9 @@ final class ScopedTokenTest {
         List.of(
             "writer-rates --prefix=rate/ --function=convert",
             "deployer-quote --function=quote",
+            "writer-feed --prefix=f",
             "worker-quote --function=quote",
+            "worker-banner --function=banner",
             "subscriber-kafka --prefix=quote/ --subscription=kafka/quotes")) {
       String[] all = (arguments + " --directory=" + cluster.getCredential("")).split(" ");
       assertThat(
@@ -180,6 +193,123 @@ final class ScopedTokenTest {
             .register("margin", _ -> copyFromUtf8("0"))
             .start()) {
       assertDenied(worker.getTermination()::join);
+    }
+  }
+
+  @Test
+  void workerEndsNoLeaseOfAnotherFunction() throws Exception {
+    try (FactdClient admin = connect("admin");
+        RawClient owner = new RawClient(cluster, "worker-quote");
+        RawClient other = new RawClient(cluster, "worker-banner")) {
+      // The stream of the other token also claims the id of the owner's worker.
+      RawClient.Call ownerStream = openWorkStream(owner, "quote", admin);
+      RawClient.Call otherStream = openWorkStream(other, "banner", admin);
+      admin.define(createDefinition("quote/leased", "quote"));
+      LeaseBatch leases =
+          readResponse(ownerStream, response -> response.getLeasesCount() > 0).getLeases(0);
+      WorkRequest.Builder request = WorkRequest.newBuilder();
+      request
+          .addResultsBuilder()
+          .setShard(leases.getShard())
+          .setTerm(leases.getTerm())
+          .addResultsBuilder()
+          .setCounter(leases.getLeases(0).getCounter())
+          .setFactId(leases.getLeases(0).getFactId());
+
+      assertThat(sendResult(otherStream, request)).isEqualTo(Outcome.OUTCOME_TOKEN_SUPERSEDED);
+      assertThat(admin.lookup("quote/leased").getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE);
+      assertThat(sendResult(ownerStream, request)).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  private static RawClient.Call openWorkStream(RawClient client, String function, FactdClient admin)
+      throws Exception {
+    WorkRequest.Builder hello = WorkRequest.newBuilder().setCapacityPerShard(1);
+    admin.setFunctionVersion(function, 7);
+    hello
+        .getHelloBuilder()
+        .setWorkerId(1)
+        .setLeaseMs(120_000)
+        .addFunctionsBuilder()
+        .setFunction(function)
+        .setVersion(7);
+    ByteString probe = WorkRequest.newBuilder().setIsProbe(true).build().toByteString();
+    RawClient.Call call =
+        client.startCall(
+            "factd.v1.Factd/Work",
+            CallOptions.DEFAULT,
+            List.of(hello.build().toByteString(), probe));
+    call.responses().take();
+    return call;
+  }
+
+  private static Outcome sendResult(RawClient.Call stream, WorkRequest.Builder request)
+      throws Exception {
+    stream.call().sendMessage(request.build().toByteString());
+    return readResponse(stream, response -> response.getOutcomesCount() > 0)
+        .getOutcomes(0)
+        .getOutcomes(0);
+  }
+
+  private static WorkResponse readResponse(RawClient.Call stream, Predicate<WorkResponse> condition)
+      throws Exception {
+    while (true) {
+      WorkResponse response = WorkResponse.parseFrom(stream.responses().take());
+      if (condition.test(response)) {
+        return response;
+      }
+    }
+  }
+
+  @Test
+  void limitedWriterReachesNoPartOfAnotherToken() throws IOException {
+    String partKey = SystemKeys.getStageKey(7, 0);
+    Duration ttl = Duration.ofMinutes(1);
+    WriteRequest publication =
+        WriteRequest.newBuilder().setStage(Stage.newBuilder().setId(7).setPartCount(1)).build();
+    try (FactdClient writer = connect("writer");
+        FactdClient rates = connect("writer-rates");
+        FactdClient feed = connect("writer-feed")) {
+      writer.put(partKey, encodePart("cost/1"), ttl);
+      rates.put(partKey, encodePart("rate/EUR"), ttl);
+
+      // This token's prefix is also one of the keys of parts.
+      feed.put(partKey, encodePart("feed/1"), ttl);
+      feed.delete(partKey);
+      assertDenied(() -> feed.get(partKey));
+      assertThat(feed.scanEvidence(SystemKeys.STAGE_PREFIX)).toIterable().isEmpty();
+      assertDenied(() -> feed.put(partKey, copyFromUtf8("without a time to live")));
+      assertDenied(() -> feed.put(SystemKeys.STAGE_PREFIX + "notes", copyFromUtf8("1"), ttl));
+      assertDenied(() -> feed.writeStaged(createWrite(partKey)));
+      assertThatThrownBy(() -> feed.write(publication)).hasMessageContaining("staged write");
+
+      writer.write(publication);
+      rates.write(publication);
+      assertThat(Stream.of("cost/1", "rate/EUR").map(key -> writer.get(key).getValue()))
+          .containsOnly(copyFromUtf8("4"));
+      assertThat(writer.get("feed/1").getVersion()).isZero();
+    }
+  }
+
+  private static ByteString encodePart(String key) {
+    return StagedChanges.newBuilder()
+        .addChanges(createWrite(key).getChanges(0))
+        .build()
+        .toByteString();
+  }
+
+  @Test
+  void stagedAdministrativeChangeIsLogged() throws IOException {
+    try (FactdClient writer = connect("writer")) {
+      long revision = writer.writeStaged(createWrite("factd/guard/staged/")).getRevision();
+
+      TestCluster.createWait()
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.readLog(0))
+                      .contains(
+                          "token writer: Change put { key: \"factd/guard/staged/\"",
+                          "token writer ended with WRITE_OUTCOME_APPLIED at revision " + revision));
     }
   }
 

@@ -61,7 +61,18 @@ public interface NodeApi {
     return write(request, Cancellation.NONE);
   }
 
-  CompletableFuture<WriteResponse> write(WriteRequest request, Cancellation cancellation);
+  default CompletableFuture<WriteResponse> write(WriteRequest request, Cancellation cancellation) {
+    return write(request, cancellation, _ -> {});
+  }
+
+  /**
+   * Applies a write, which may have a stage.
+   *
+   * @param stageCheck gets the changes of a valid stage before it is logged, on any thread, and may
+   *     throw a {@link RequestException}. No other staged changes can apply.
+   */
+  CompletableFuture<WriteResponse> write(
+      WriteRequest request, Cancellation cancellation, Consumer<List<Change>> stageCheck);
 
   /**
    * Like {@link #write} for each of {@code requests}, at a fraction of the cost. Each must satisfy
@@ -134,7 +145,18 @@ public interface NodeApi {
 
   CompletableFuture<CreateRequestIdResponse> createRequestId();
 
-  Session<ConsumeRequest> openConsumeSession(Session.Sink<ConsumeResponse> sink);
+  default Session<ConsumeRequest> openConsumeSession(Session.Sink<ConsumeResponse> sink) {
+    return openConsumeSession(sink, _ -> {});
+  }
+
+  /**
+   * Opens the stream of a consumer.
+   *
+   * @param prefixCheck gets the subscription's prefix before any of its notices is sent, on a shard
+   *     loop. It ends the session by throwing a {@link RequestException}.
+   */
+  Session<ConsumeRequest> openConsumeSession(
+      Session.Sink<ConsumeResponse> sink, Consumer<String> prefixCheck);
 
   /** Fails with UNAVAILABLE until the node has learned the cluster's layout. */
   CompletableFuture<Topology> getTopology();

@@ -68,6 +68,7 @@ final class ClientWrites {
   CompletableFuture<WriteResponse> submitWrite(
       WriteRequest request,
       Cancellation cancellation,
+      Consumer<List<Change>> stageCheck,
       Supplier<CompletableFuture<?>> precondition) {
     Requests.checkWrite(request);
     PrefixOwnership.checkChanges(member.getEvidence(), request, request.getChangesList());
@@ -80,7 +81,7 @@ final class ClientWrites {
                 .thenCompose(_ -> checkAndQueueWrite(request, admitted, cancellation));
     if (request.hasStage()) {
       return stages.submitPublication(
-          write, memoryLimits.measureWrite(request, write), cancellation, submitter);
+          write, memoryLimits.measureWrite(request, write), cancellation, stageCheck, submitter);
     }
     for (Change change : request.getChangesList()) {
       Optional<SystemKeys.StagePart> part = SystemKeys.parseStageKey(change.getPut().getKey());

@@ -9,16 +9,19 @@ import dev.factd.protocol.Acknowledgement;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ConsumerHello;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the messages of one consumer's stream to this node's shard leaders. */
 final class ConsumeStream implements Session<ConsumeRequest> {
   private final LocalShards shards;
   private final Sink<ConsumeResponse> sink;
+  private final Consumer<String> prefixCheck;
   private @Nullable ConsumerSession session;
   private boolean isClosed;
 
-  ConsumeStream(LocalShards shards, Sink<ConsumeResponse> sink) {
+  ConsumeStream(LocalShards shards, Sink<ConsumeResponse> sink, Consumer<String> prefixCheck) {
+    this.prefixCheck = prefixCheck;
     this.shards = shards;
     this.sink = sink;
   }
@@ -47,7 +50,7 @@ final class ConsumeStream implements Session<ConsumeRequest> {
 
   private ConsumerSession openSession(ConsumerHello hello) {
     Requests.checkKey("subscription", hello.getSubscription());
-    ConsumerSession consumer = new ConsumerSession(hello, sink);
+    ConsumerSession consumer = new ConsumerSession(hello, sink, prefixCheck);
     session = consumer;
     shards.getConsumers().addSession(consumer);
     notifyLeaders(consumer);

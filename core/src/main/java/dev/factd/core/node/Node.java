@@ -19,6 +19,7 @@ import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
@@ -183,12 +184,13 @@ public final class Node implements NodeApi {
   }
 
   @Override
-  public CompletableFuture<WriteResponse> write(WriteRequest request, Cancellation cancellation) {
+  public CompletableFuture<WriteResponse> write(
+      WriteRequest request, Cancellation cancellation, Consumer<List<Change>> stageCheck) {
     return admit(
         request,
         () ->
             writes.submitWrite(
-                request, cancellation, () -> functions.checkRequiredWorkers(request)));
+                request, cancellation, stageCheck, () -> functions.checkRequiredWorkers(request)));
   }
 
   @Override
@@ -390,8 +392,9 @@ public final class Node implements NodeApi {
   }
 
   @Override
-  public Session<ConsumeRequest> openConsumeSession(Session.Sink<ConsumeResponse> sink) {
-    return new ConsumeStream(member.shards, sink);
+  public Session<ConsumeRequest> openConsumeSession(
+      Session.Sink<ConsumeResponse> sink, Consumer<String> prefixCheck) {
+    return new ConsumeStream(member.shards, sink, prefixCheck);
   }
 
   @Override

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -91,14 +92,18 @@ final class StageAdmission {
 
   /** Admits a write that has a stage. {@code growth} is that of its own changes. */
   CompletableFuture<WriteResponse> submitPublication(
-      LoggedWrite write, Growth growth, Cancellation cancellation, Submitter submitter) {
+      LoggedWrite write,
+      Growth growth,
+      Cancellation cancellation,
+      Consumer<List<Change>> stageCheck,
+      Submitter submitter) {
     publications.acquire(1);
     CompletableFuture<WriteResponse> result = new CompletableFuture<>();
     Handlers.runHandler(
         () ->
             calls
                 .readAfterBarrier(() -> write)
-                .thenApplyAsync(_ -> readStage(write, growth, cancellation), reader)
+                .thenApplyAsync(_ -> readStage(write, growth, cancellation, stageCheck), reader)
                 .thenComposeAsync(
                     publication -> publishStage(write.getRequest(), publication, submitter),
                     member.loop),
@@ -108,10 +113,14 @@ final class StageAdmission {
   }
 
   /**
-   * Adds a condition on the version of each part, so that only the changes that were measured can
+   * Adds a condition on the version of each part, so that only the changes that were checked can
    * apply. An invalid stage is logged too, since it may be the retry of a write that has applied.
    */
-  private Publication readStage(LoggedWrite write, Growth growth, Cancellation cancellation) {
+  private Publication readStage(
+      LoggedWrite write,
+      Growth growth,
+      Cancellation cancellation,
+      Consumer<List<Change>> stageCheck) {
     if (cancellation.isCancelled()) {
       throw new RequestException(
           ErrorCode.ERROR_CODE_OVERLOADED,
@@ -139,6 +148,7 @@ final class StageAdmission {
       deleteParts(request.getStage().getId(), null);
       throw e;
     }
+    stageCheck.accept(changes);
     memoryLimits.addStagedChanges(growth, changes);
     logged
         .addAllConditions(partConditions)

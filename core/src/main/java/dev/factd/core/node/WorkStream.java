@@ -97,7 +97,7 @@ final class WorkStream implements Session<WorkRequest> {
     }
     long amount = byteCount + 128;
     if (!budgets.tryAcquireResults(amount)) {
-      discardResults(replica, batch);
+      discardResults(worker, replica, batch);
       return;
     }
     long arrivalNanos = worker.getLastMessageNanos();
@@ -108,15 +108,15 @@ final class WorkStream implements Session<WorkRequest> {
         },
         _ -> {
           budgets.releaseResults(amount);
-          discardResults(replica, batch);
+          discardResults(worker, replica, batch);
         });
   }
 
   /** The facts run again. No value waits in the shard loop's queue meanwhile. */
-  private void discardResults(ShardReplica replica, ResultList batch) {
+  private void discardResults(WorkerSession worker, ShardReplica replica, ResultList batch) {
     WorkResponse refusal = createRefusal(batch);
     batch.dropValues();
-    replica.runAsLeader(leader -> leader.getRepairs().discardResults(batch));
+    replica.runAsLeader(leader -> leader.getRepairs().discardResults(worker, batch));
     sink.sendResponse(refusal);
   }
 

@@ -10,8 +10,10 @@ import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.Limits;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
@@ -63,13 +65,21 @@ final class WorkerSessions {
     return isRemoved;
   }
 
-  /** A worker that has reconnected may have left a half-open stream, on which leases are lost. */
+  /**
+   * A worker that has reconnected may have left a half-open stream, on which leases are lost. Every
+   * reader sees the ids, so a stream replaces only those whose functions it may offer too.
+   */
   private void markReplacedSessions(long workerId) {
-    List<WorkerSession> streams =
+    Set<String> laterFunctions = new HashSet<>();
+    for (WorkerSession stream :
         sessions.stream()
             .filter(session -> workerId != 0 && session.hello.getWorkerId() == workerId)
-            .toList();
-    streams.forEach(stream -> stream.setReplaced(!stream.equals(streams.getLast())));
+            .toList()
+            .reversed()) {
+      List<String> functions = listFunctionNames(stream);
+      stream.setReplaced(!laterFunctions.isEmpty() && laterFunctions.containsAll(functions));
+      laterFunctions.addAll(functions);
+    }
   }
 
   private static List<String> listFunctionNames(WorkerSession session) {

@@ -1,5 +1,6 @@
 package dev.factd.core.notice;
 
+import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
 import dev.factd.protocol.ConsumeResponse;
 import dev.factd.protocol.ConsumerHello;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** One consumer's stream to this node. Instances are compared by identity. */
 public final class ConsumerSession {
@@ -25,16 +27,31 @@ public final class ConsumerSession {
    */
   final Set<Integer> confirmedShards = ConcurrentHashMap.newKeySet();
 
+  private final Consumer<String> prefixCheck;
   private final Map<Integer, Long> acknowledgedVersions = new ConcurrentHashMap<>();
   private final Map<Integer, Long> sentIds = new ConcurrentHashMap<>();
 
-  public ConsumerSession(ConsumerHello hello, Session.Sink<ConsumeResponse> sink) {
+  /** {@code prefixCheck} throws if the consumer may not read the facts with a prefix. */
+  public ConsumerSession(
+      ConsumerHello hello, Session.Sink<ConsumeResponse> sink, Consumer<String> prefixCheck) {
+    this.prefixCheck = prefixCheck;
     this.hello = hello;
     this.sink = sink;
   }
 
   public String getSubscription() {
     return hello.getSubscription();
+  }
+
+  /** Returns whether the consumer may read a subscription with this prefix, or else ends it. */
+  boolean tryAuthorize(String subscriptionPrefix) {
+    try {
+      prefixCheck.accept(subscriptionPrefix);
+      return true;
+    } catch (RequestException denial) {
+      sink.fail(denial);
+      return false;
+    }
   }
 
   /** Sends the id unless it was the last one sent for the shard. Runs on that shard's loop. */

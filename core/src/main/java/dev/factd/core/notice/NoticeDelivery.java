@@ -170,7 +170,10 @@ public final class NoticeDelivery {
       long now = loop.getNanoTime();
       NoticeFeed feed = feeds.computeIfAbsent(name, _ -> new NoticeFeed(shard, subscription, now));
       List<ConsumerSession> sessions =
-          registry.getSessions(name).stream().filter(this::isConfirmed).toList();
+          registry.getSessions(name).stream()
+              .filter(
+                  session -> isConfirmed(session) && session.tryAuthorize(subscription.prefix()))
+              .toList();
       sessions.forEach(session -> session.sendIdentity(shard, subscription.id()));
       feed.setConsumers(sessions, now);
       readyFeeds.add(feed);

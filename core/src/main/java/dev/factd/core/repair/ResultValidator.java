@@ -69,7 +69,8 @@ final class ResultValidator {
         prefetchResults(batch, index);
       }
       ResultList result = batch.moveTo(index);
-      ActiveLease lease = leases.find(batch.getTerm(), result.getCounter());
+      ActiveLease lease =
+          selectPermitted(leases.find(batch.getTerm(), result.getCounter()), session);
       Outcome outcome = CommitRule.validateToken(lease, result, now);
       long version = term.log().getNextVersion();
       if (lease != null && outcome == Outcome.OUTCOME_ACCEPTED) {
@@ -84,7 +85,7 @@ final class ResultValidator {
         if (lease != null && outcome == Outcome.OUTCOME_LEASE_EXPIRED) {
           leases.revokeLease(lease, outcome);
         }
-        recordLateResult(batch.getTerm(), result);
+        recordLateResult(session, batch.getTerm(), result);
         FactRecord record = term.log().getLatest(result.getFactId());
         outcome = resolveLateResult(batch.getTerm(), result, record);
         version = record == null ? 0 : record.getCommitVersion();
@@ -107,6 +108,19 @@ final class ResultValidator {
             () -> session.sink.sendResponse(withUnknownCommits(outcomes)));
   }
 
+  /**
+   * Returns null unless {@code session} may end the lease. A fencing token can be guessed, and a
+   * worker may send a result on a new stream, so the sender must offer the lease's function.
+   */
+  private static @Nullable ActiveLease selectPermitted(
+      @Nullable ActiveLease lease, WorkerSession session) {
+    return lease == null
+            || lease.offer.getSession().equals(session)
+            || session.offersFunction(lease.task.function.getName())
+        ? lease
+        : null;
+  }
+
   /** Starts to load the leases and records of the results from {@code startIndex} on. */
   private void prefetchResults(ResultList batch, int startIndex) {
     int endIndex = Math.min(batch.getCount(), startIndex + PREFETCH_COUNT);
@@ -125,7 +139,7 @@ final class ResultValidator {
   }
 
   /** Ends the leases of results that were not admitted, since their worker is done with them. */
-  void discardResults(ResultList batch) {
+  void discardResults(WorkerSession session, ResultList batch) {
     int maxValueBytes = 0;
     for (int index = 0; index < batch.getCount(); index++) {
       maxValueBytes = Math.max(maxValueBytes, batch.moveTo(index).getValueLength());
@@ -133,7 +147,8 @@ final class ResultValidator {
     long now = term.loop().getNanoTime();
     for (int index = 0; index < batch.getCount(); index++) {
       ResultList result = batch.moveTo(index);
-      ActiveLease lease = leases.findLive(batch.getTerm(), result.getCounter(), now);
+      ActiveLease lease =
+          selectPermitted(leases.findLive(batch.getTerm(), result.getCounter(), now), session);
       if (lease != null && lease.task.hash == result.getFactId()) {
         leases.releaseLease(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
         lease.task.function.recordResultSize(maxValueBytes);
@@ -161,9 +176,12 @@ final class ResultValidator {
   /**
    * The function of an ended lease has returned: it frees its slot, and shows how long it takes.
    */
-  private void recordLateResult(long tokenTerm, ResultList result) {
+  private void recordLateResult(WorkerSession session, long tokenTerm, ResultList result) {
     Task task = tasks.get(result.getFactId());
-    if (task == null || task.history == null || result.getKind() == ResultKind.RESULT_KIND_RENEW) {
+    if (task == null
+        || task.history == null
+        || result.getKind() == ResultKind.RESULT_KIND_RENEW
+        || !session.offersFunction(task.function.getName())) {
       return;
     }
     if (tokenTerm == term.number() && result.getCounter() == task.history.preemptedCounter) {

@@ -348,8 +348,8 @@ public final class ShardRepairs {
   }
 
   /** Ends the leases of results that were not admitted, and whose values have been removed. */
-  public void discardResults(ResultList batch) {
-    results.discardResults(batch);
+  public void discardResults(WorkerSession session, ResultList batch) {
+    results.discardResults(session, batch);
   }
 
   public void receiveStart(WorkerSession session, RunStart start) {

@@ -19,7 +19,8 @@ class NoticeFeedTest {
   private static final class RecordingSink implements Session.Sink<ConsumeResponse> {
     final List<NoticeBatch> batches = new ArrayList<>();
     final ConsumerSession session =
-        new ConsumerSession(ConsumerHello.newBuilder().setAcceptsRevocations(true).build(), this);
+        new ConsumerSession(
+            ConsumerHello.newBuilder().setAcceptsRevocations(true).build(), this, _ -> {});
 
     @Override
     public void sendResponse(ConsumeResponse response) {

@@ -63,7 +63,7 @@ public final class AddTokenCommand implements Callable<Integer> {
         !Files.exists(tokens.getFile(name)),
         "%s exists; to rotate it, rename that file first",
         tokens.getFile(name));
-    // The first pass decides the directory's policy without the new token.
+    // The first pass refuses a directory that has an invalid token.
     tokens.publishTokens();
     tokens.createToken(name, scope);
     tokens.publishTokens();

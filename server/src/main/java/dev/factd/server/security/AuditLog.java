@@ -8,9 +8,7 @@ import com.google.protobuf.TextFormat;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
 import dev.factd.protocol.SystemKeys;
-import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,54 +22,71 @@ final class AuditLog {
   private static final AtomicLong LAST_CALL_NUMBER = new AtomicLong();
   private static final int MAX_TEXT_LENGTH = 4096;
 
-  private AuditLog() {}
+  private final Caller caller;
+  // 0 until the call's first line.
+  private volatile long callNumber;
 
-  /**
-   * Returns the changes of function versions, rollouts, hold policies, guards and define on read.
-   */
-  static List<Change> findAdministrativeChanges(WriteRequest request) {
-    List<Change> changes = List.of();
-    for (Change change : request.getChangesList()) {
-      boolean isAdministrative =
-          switch (change.getChangeCase()) {
-            case SET_FUNCTION_VERSION, CHANGE_ROLLOUT, SET_HOLD_POLICY -> true;
-            case PUT, DELETE_EVIDENCE ->
-                ChangeKeys.getKey(change).startsWith(SystemKeys.GUARD_PREFIX)
-                    || ChangeKeys.getKey(change).startsWith(SystemKeys.DEFINE_ON_READ_PREFIX);
-            case REDEFINE_FACT, INVALIDATE_FACT, DELETE_FACT, CHANGE_NOT_SET -> false;
-          };
-      if (isAdministrative) {
-        changes = changes.isEmpty() ? new ArrayList<>() : changes;
-        changes.add(change);
-      }
-    }
-    return changes;
+  /** Creates the log of one call. */
+  AuditLog(Caller caller) {
+    this.caller = caller;
   }
 
-  /** The requests are logged first, because the node may fail before it learns the outcome. */
+  /** Whether it changes a function version, a rollout, a hold policy, a guard or define on read. */
+  static boolean isAdministrative(Change change) {
+    return switch (change.getChangeCase()) {
+      case SET_FUNCTION_VERSION, CHANGE_ROLLOUT, SET_HOLD_POLICY -> true;
+      case PUT, DELETE_EVIDENCE ->
+          ChangeKeys.getKey(change).startsWith(SystemKeys.GUARD_PREFIX)
+              || ChangeKeys.getKey(change).startsWith(SystemKeys.DEFINE_ON_READ_PREFIX);
+      case REDEFINE_FACT, INVALIDATE_FACT, DELETE_FACT, CHANGE_NOT_SET -> false;
+    };
+  }
+
+  /** The request is logged first, because the node may fail before it learns the outcome. */
   static <R> CompletableFuture<R> logCall(
-      Caller caller, List<? extends Message> requests, Supplier<CompletableFuture<R>> call) {
-    long number = LAST_CALL_NUMBER.incrementAndGet();
-    for (Message request : requests) {
-      LOG.info(
-          "Call {} of token {}: {} {}",
-          number,
-          caller.name,
-          request.getDescriptorForType().getName(),
-          sanitizeText(TextFormat.printer().emittingSingleLine(true).printToString(request)));
+      Caller caller, Message request, Supplier<CompletableFuture<R>> call) {
+    AuditLog log = new AuditLog(caller);
+    log.logRequest(request);
+    return log.logOutcome(call.get());
+  }
+
+  /** Logs the administrative ones of {@code changes}. */
+  void logChanges(List<Change> changes) {
+    for (Change change : changes) {
+      if (isAdministrative(change)) {
+        logRequest(change);
+      }
     }
-    return call.get()
-        .whenComplete(
-            (response, failure) ->
-                LOG.info(
-                    "Call {} of token {} {}",
-                    number,
-                    caller.name,
-                    failure == null
-                        ? describeResponse(response)
-                        : "failed: "
-                            + sanitizeText(
-                                String.valueOf(Throwables.getRootCause(failure).getMessage()))));
+  }
+
+  private void logRequest(Message request) {
+    if (callNumber == 0) {
+      callNumber = LAST_CALL_NUMBER.incrementAndGet();
+    }
+    LOG.info(
+        "Call {} of token {}: {} {}",
+        callNumber,
+        caller.name,
+        request.getDescriptorForType().getName(),
+        sanitizeText(TextFormat.printer().emittingSingleLine(true).printToString(request)));
+  }
+
+  /** Logs how the call ends, if it has a line by then. */
+  <R> CompletableFuture<R> logOutcome(CompletableFuture<R> result) {
+    return result.whenComplete(
+        (response, failure) -> {
+          if (callNumber != 0) {
+            LOG.info(
+                "Call {} of token {} {}",
+                callNumber,
+                caller.name,
+                failure == null
+                    ? describeResponse(response)
+                    : "failed: "
+                        + sanitizeText(
+                            String.valueOf(Throwables.getRootCause(failure).getMessage())));
+          }
+        });
   }
 
   private static String describeResponse(Object response) {

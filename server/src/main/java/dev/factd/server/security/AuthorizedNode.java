@@ -5,7 +5,6 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
-import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
@@ -40,7 +39,6 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -51,17 +49,29 @@ import java.util.function.Supplier;
  */
 public record AuthorizedNode(NodeApi node, Caller caller) {
   public CompletableFuture<WriteResponse> write(WriteRequest request, Cancellation cancellation) {
-    List<Change> auditedChanges = AuditLog.findAdministrativeChanges(request);
-    return auditedChanges.isEmpty()
-        ? submitWrite(request, cancellation)
-        : AuditLog.logCall(caller, auditedChanges, () -> submitWrite(request, cancellation));
+    AuditLog audit = new AuditLog(caller);
+    audit.logChanges(request.getChangesList());
+    CompletableFuture<WriteResponse> result = submitWrite(request, cancellation, audit);
+    // Any other write avoids the cost of a further stage of the future.
+    return request.hasStage() || hasAdministrativeChange(request)
+        ? audit.logOutcome(result)
+        : result;
+  }
+
+  private static boolean hasAdministrativeChange(WriteRequest request) {
+    for (int index = 0; index < request.getChangesCount(); index++) {
+      if (AuditLog.isAdministrative(request.getChanges(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether {@link NodeApi#writeEvidence} may get {@code request} as it is, without an audit. */
   public boolean isPermittedEvidenceWrite(WriteRequest request) {
     try {
       return NodeApi.isEvidenceWrite(request)
-          && AuditLog.findAdministrativeChanges(request).isEmpty()
+          && !hasAdministrativeChange(request)
           && caller.restrictWrite(request).equals(request);
     } catch (RequestException _) {
       return false;
@@ -130,7 +140,8 @@ public record AuthorizedNode(NodeApi node, Caller caller) {
   }
 
   public Session<ConsumeRequest> openConsumeSession(Session.Sink<ConsumeResponse> sink) {
-    return checkRequests(node.openConsumeSession(sink), sink, caller::checkConsume);
+    return checkRequests(
+        node.openConsumeSession(sink, caller::checkSubscriptionPrefix), sink, caller::checkConsume);
   }
 
   public CompletableFuture<ExplainResponse> explain(ExplainRequest request) {
@@ -152,7 +163,7 @@ public record AuthorizedNode(NodeApi node, Caller caller) {
                         .clearRecords()
                         .addAllRecords(
                             page.getRecordsList().stream()
-                                .filter(record -> caller.scope.includesEvidenceKey(record.getKey()))
+                                .filter(record -> caller.hasEvidenceKey(record.getKey()))
                                 .toList())
                         .build());
   }
@@ -192,36 +203,42 @@ public record AuthorizedNode(NodeApi node, Caller caller) {
           caller.checkKey(request.getPrefix());
         };
     return AuditLog.logCall(
-        caller, List.of(request), () -> callIfPermitted(check, () -> node.subscribe(request)));
+        caller, request, () -> callIfPermitted(check, () -> node.subscribe(request)));
   }
 
   public CompletableFuture<UnsubscribeResponse> unsubscribe(UnsubscribeRequest request) {
     Runnable check = () -> caller.checkSubscription(request.getName());
     return AuditLog.logCall(
-        caller, List.of(request), () -> callIfPermitted(check, () -> node.unsubscribe(request)));
+        caller, request, () -> callIfPermitted(check, () -> node.unsubscribe(request)));
   }
 
   public CompletableFuture<InitClusterResponse> initCluster(InitClusterRequest request) {
-    return AuditLog.logCall(caller, List.of(request), () -> node.initCluster(request));
+    return AuditLog.logCall(caller, request, () -> node.initCluster(request));
   }
 
   public CompletableFuture<Topology> changeMembership(ChangeMembershipRequest request) {
-    return AuditLog.logCall(caller, List.of(request), () -> node.changeMembership(request));
+    return AuditLog.logCall(caller, request, () -> node.changeMembership(request));
   }
 
   public CompletableFuture<TrustDisksResponse> trustDisks(TrustDisksRequest request) {
-    return AuditLog.logCall(caller, List.of(request), () -> node.trustDisks(request));
+    return AuditLog.logCall(caller, request, () -> node.trustDisks(request));
   }
 
   private CompletableFuture<WriteResponse> submitWrite(
-      WriteRequest request, Cancellation cancellation) {
+      WriteRequest request, Cancellation cancellation, AuditLog audit) {
     WriteRequest restricted;
     try {
       restricted = caller.restrictWrite(request);
     } catch (RequestException denial) {
       return CompletableFuture.failedFuture(denial);
     }
-    return node.write(restricted, cancellation);
+    return node.write(
+        restricted,
+        cancellation,
+        changes -> {
+          audit.logChanges(changes);
+          caller.checkStagedChanges(changes);
+        });
   }
 
   /** A denied request ends the stream. */

@@ -1,6 +1,9 @@
 package dev.factd.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
+import com.google.common.hash.Hashing;
 import dev.factd.core.api.RequestException;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
@@ -11,26 +14,27 @@ import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WriteRequest;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 
 /** The token of a call. Each check throws ACCESS_DENIED with the cause. Immutable. */
 public final class Caller {
   /** The caller of a node without tokens. */
-  public static final Caller ANONYMOUS =
-      new Caller("anonymous", Set.of(Role.ADMIN), Scope.UNLIMITED);
+  public static final Caller ANONYMOUS = new Caller("anonymous", "", Role.ADMIN, Scope.UNLIMITED);
 
   private static final int MAX_QUOTED_LENGTH = 200;
 
   final String name;
   final Scope scope;
+  private final String tokenHash;
   private final boolean isWriter;
   private final boolean isDeployer;
 
-  Caller(String name, Set<Role> roles, Scope scope) {
+  Caller(String name, String tokenHash, Role role, Scope scope) {
+    this.tokenHash = tokenHash;
     this.name = name;
     this.scope = scope;
-    this.isWriter = roles.contains(Role.WRITER) || roles.contains(Role.ADMIN);
-    this.isDeployer = roles.contains(Role.DEPLOYER) || roles.contains(Role.ADMIN);
+    this.isWriter = role == Role.WRITER || role == Role.ADMIN;
+    this.isDeployer = role == Role.DEPLOYER || role == Role.ADMIN;
   }
 
   /** Whether the token may look up every fact. */
@@ -61,6 +65,16 @@ public final class Caller {
     }
   }
 
+  /** The subscription may have been created by another token. */
+  void checkSubscriptionPrefix(String prefix) {
+    if (!scope.includesKey(prefix)) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_ACCESS_DENIED,
+          "the subscription has the prefix '%s', but token %s is limited to the prefixes %s"
+              .formatted(Ascii.truncate(prefix, MAX_QUOTED_LENGTH, "..."), name, scope.prefixes()));
+    }
+  }
+
   void checkWork(WorkRequest request) {
     request.getHello().getFunctionsList().forEach(offer -> checkFunction(offer.getFunction()));
   }
@@ -69,8 +83,14 @@ public final class Caller {
     return createDenial("prefixes", scope.prefixes(), key);
   }
 
+  /** The parts of stages hold other tokens' changes, so no prefix includes them. */
+  boolean hasEvidenceKey(String key) {
+    return hasAllKeys()
+        || (scope.includesEvidenceKey(key) && !key.startsWith(SystemKeys.STAGE_PREFIX));
+  }
+
   void checkEvidenceKey(String key) {
-    if (!scope.includesEvidenceKey(key)) {
+    if (!hasEvidenceKey(key)) {
       throw createKeyDenial(key);
     }
   }
@@ -85,25 +105,73 @@ public final class Caller {
     checkRole(isWriter, Role.WRITER, "a definition");
     checkKey(definition.getKey());
     checkFunction(definition.getFunction());
+    if (!hasAllKeys() && scope.functions().isEmpty()) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_ACCESS_DENIED,
+          "token %s has --prefix and no --function, so it cannot define facts: a function can read any key"
+              .formatted(name));
+    }
   }
 
   /**
-   * Returns the write to submit. Only the root group can see staged changes, so a stage gets the
-   * token's prefixes.
+   * Returns the write to submit. With prefixes, a token has stage ids of its own, so it reaches no
+   * part of another token. Its stage also gets the prefixes, which the root group applies.
    */
   WriteRequest restrictWrite(WriteRequest request) {
     request.getChangesList().forEach(this::checkChange);
     request.getConditionsList().forEach(condition -> checkEvidenceKey(condition.getKey()));
-    if (!request.hasStage()) {
+    if (request.hasStage()) {
+      checkRole(isWriter, Role.WRITER, "a staged write");
+      request.getStage().getPrefixesList().forEach(this::checkEvidenceKey);
+    }
+    if (hasAllKeys()
+        || (!request.hasStage()
+            && request.getChangesList().stream().allMatch(change -> findPart(change).isEmpty()))) {
       return request;
     }
-    checkRole(isWriter, Role.WRITER, "a staged write");
-    request.getStage().getPrefixesList().forEach(this::checkEvidenceKey);
-    WriteRequest.Builder restricted = request.toBuilder();
-    if (request.getStage().getPrefixesCount() == 0) {
-      restricted.getStageBuilder().addAllPrefixes(scope.listEvidencePrefixes());
+    WriteRequest.Builder restricted = request.toBuilder().clearChanges();
+    request.getChangesList().forEach(change -> restricted.addChanges(mapPartKey(change)));
+    if (request.hasStage()) {
+      restricted.getStageBuilder().setId(mapStageId(request.getStage().getId()));
+      if (request.getStage().getPrefixesCount() == 0) {
+        restricted.getStageBuilder().addAllPrefixes(scope.listEvidencePrefixes());
+      }
     }
     return restricted.build();
+  }
+
+  /** Checks what the prefixes of a stage cannot exclude. */
+  void checkStagedChanges(List<Change> changes) {
+    if (!hasAllKeys()) {
+      changes.forEach(change -> checkEvidenceKey(ChangeKeys.getKey(change)));
+    }
+  }
+
+  /** Returns the part that {@code change} deletes, or puts with a time to live. */
+  private static Optional<SystemKeys.StagePart> findPart(Change change) {
+    return change.getPut().hasTtlMs() || change.hasDeleteEvidence()
+        ? SystemKeys.parseStageKey(ChangeKeys.getKey(change))
+        : Optional.empty();
+  }
+
+  private Change mapPartKey(Change change) {
+    return findPart(change)
+        .map(part -> SystemKeys.getStageKey(mapStageId(part.stageId()), part.index()))
+        .map(
+            key ->
+                change.hasPut()
+                    ? change.toBuilder().setPut(change.getPut().toBuilder().setKey(key)).build()
+                    : change.toBuilder().setDeleteEvidence(key).build())
+        .orElse(change);
+  }
+
+  private long mapStageId(long stageId) {
+    return Hashing.sha256()
+        .newHasher()
+        .putString(tokenHash, UTF_8)
+        .putLong(stageId)
+        .hash()
+        .asLong();
   }
 
   private void checkChange(Change change) {
@@ -111,7 +179,7 @@ public final class Caller {
     switch (change.getChangeCase()) {
       case PUT, DELETE_EVIDENCE -> {
         checkRole(isWriter, Role.WRITER, "a change of evidence");
-        if (!key.startsWith(SystemKeys.STAGE_PREFIX)) {
+        if (findPart(change).isEmpty()) {
           checkEvidenceKey(key);
         }
       }

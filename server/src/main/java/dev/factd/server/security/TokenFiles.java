@@ -8,12 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * The tokens of a credentials directory. {@code ROLE.token} or {@code ROLE-LABEL.token} has one.
@@ -21,12 +18,6 @@ import java.util.Set;
 final class TokenFiles {
   private static final String SUFFIX = ".token";
   private static final int SECRET_BYTES = 32;
-
-  /** Says whether writers may deploy, as they could before the role DEPLOYER existed. */
-  private static final String POLICY_FILE = "writer-policy";
-
-  private static final String SEPARATE_POLICY = "write";
-  private static final String COMBINED_POLICY = "write-and-deploy";
 
   private final CredentialsDirectory directory;
 
@@ -52,38 +43,19 @@ final class TokenFiles {
 
   /** Creates the missing token of each role, and gives all hashes to the nodes' directories. */
   void publishTokens() throws IOException {
-    boolean mayWritersDeploy = readOrCreatePolicy().equals(COMBINED_POLICY);
     for (Role role : Role.values()) {
       if (!Files.exists(getFile(role.getName()))) {
         createToken(role.getName(), Scope.UNLIMITED);
       }
     }
-    String tokenHashes = hashTokens(mayWritersDeploy);
+    String tokenHashes = hashTokens();
     for (Path nodeDirectory : directory.listNodeDirectories()) {
       directory.writeFile(
           nodeDirectory.resolve(NodeCredentials.TOKEN_HASH_FILE), tokenHashes, PRIVATE_MODE);
     }
   }
 
-  /** Tokens without a policy and without a deployer are those of release 0.5.0 or older. */
-  private String readOrCreatePolicy() throws IOException {
-    Path file = directory.resolve(POLICY_FILE);
-    if (!Files.exists(file)) {
-      boolean isOlderThanDeployers =
-          !directory.listFiles("*" + SUFFIX).isEmpty()
-              && directory.listFiles(Role.DEPLOYER.getName() + "*" + SUFFIX).isEmpty();
-      directory.writeFile(
-          file, (isOlderThanDeployers ? COMBINED_POLICY : SEPARATE_POLICY) + "\n", PRIVATE_MODE);
-    }
-    String policy = Files.readString(file).replace("\uFEFF", "").strip();
-    if (!List.of(SEPARATE_POLICY, COMBINED_POLICY).contains(policy)) {
-      throw new IOException(
-          "%s must hold '%s' or '%s'".formatted(file, SEPARATE_POLICY, COMBINED_POLICY));
-    }
-    return policy;
-  }
-
-  private String hashTokens(boolean mayWritersDeploy) throws IOException {
+  private String hashTokens() throws IOException {
     StringBuilder text = new StringBuilder();
     Map<String, Path> filesByToken = new HashMap<>();
     for (Path file : directory.listFiles("*" + SUFFIX)) {
@@ -103,22 +75,8 @@ final class TokenFiles {
         throw new IOException(
             original + " and " + file + " hold the same token; each needs its own");
       }
-      Set<Role> roles = EnumSet.of(role);
-      if (role == Role.WRITER
-          && mayWritersDeploy
-          && parseScope(file, token).equals(Scope.UNLIMITED)) {
-        roles.add(Role.DEPLOYER);
-      }
-      text.append(TokenTable.formatLine(roles, token, name));
+      text.append(TokenTable.formatLine(role, token, name));
     }
     return text.toString();
-  }
-
-  private static Scope parseScope(Path file, String token) throws IOException {
-    try {
-      return Scope.parseToken(token);
-    } catch (IllegalArgumentException e) {
-      throw new IOException(file + " has malformed limits", e);
-    }
   }
 }

@@ -3,19 +3,14 @@ package dev.factd.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,19 +18,21 @@ import org.jspecify.annotations.Nullable;
  * reveals nothing about one. Thread-safe.
  */
 final class TokenTable implements Authorizer {
+  /** Release 0.6.0 could add ",deployer" to a writer's role, which now has no effect. */
   private static final Pattern LINE =
-      Pattern.compile("([\\w,]+)\\s+(\\p{XDigit}{64})(?:\\s+(\\S+))?");
+      Pattern.compile("(\\w+)(?:,deployer)?\\s+(\\p{XDigit}{64})(?:\\s+(\\S+))?");
+
   private static final int UNNAMED_HASH_LENGTH = 8;
 
-  private record Entry(Set<Role> roles, String name) {}
+  private record Entry(Role role, String name) {}
 
   private volatile Map<String, Entry> entriesByHash = Map.of();
 
-  /** Returns the line of the token hash file that gives {@code roles} to {@code token}. */
-  static String formatLine(Set<Role> roles, String token, String name) {
+  /** Returns the line of the token hash file that gives {@code role} to {@code token}. */
+  static String formatLine(Role role, String token, String name) {
     return "%s %s %s\n"
         .formatted(
-            formatRoles(roles),
+            role.getName(),
             computeHash(token),
             CharMatcher.inRange('!', '~').negate().replaceFrom(name, '_'));
   }
@@ -50,21 +47,21 @@ final class TokenTable implements Authorizer {
         continue;
       }
       Matcher matcher = LINE.matcher(line);
-      Set<Role> roles = matcher.matches() ? parseRoles(matcher.group(1)) : Set.of();
-      if (roles.isEmpty()) {
+      Role role =
+          matcher.matches()
+              ? Role.findByName(matcher.group(1).toLowerCase(Locale.ROOT)).orElse(null)
+              : null;
+      if (role == null) {
         // The line is not quoted, because it may be a token.
         throw new IOException("line " + (index + 1) + " is not of the form ROLE SHA256_HEX NAME");
       }
       String hash = matcher.group(2).toLowerCase(Locale.ROOT);
       String name = matcher.group(3);
       if (name == null) {
-        // Release 0.5.0 wrote no names, and its writers could deploy.
-        name = formatRoles(roles) + "#" + hash.substring(0, UNNAMED_HASH_LENGTH);
-        if (roles.contains(Role.WRITER)) {
-          roles.add(Role.DEPLOYER);
-        }
+        // Release 0.5.0 wrote no names.
+        name = role.getName() + "#" + hash.substring(0, UNNAMED_HASH_LENGTH);
       }
-      parsed.put(hash, new Entry(roles, name));
+      parsed.put(hash, new Entry(role, name));
     }
     entriesByHash = parsed;
   }
@@ -91,32 +88,13 @@ final class TokenTable implements Authorizer {
     if (entry == null) {
       throw new AccessDeniedException(false, "the token is unknown or has been revoked");
     }
-    for (Role role : entry.roles()) {
-      if (role.includes(required)) {
-        return entry;
-      }
+    if (entry.role().includes(required)) {
+      return entry;
     }
     throw new AccessDeniedException(
         true,
         "the call requires the role %s, but the token has the role %s"
-            .formatted(required.getName(), formatRoles(entry.roles())));
-  }
-
-  /** Returns an empty set if a name is unknown. */
-  private static Set<Role> parseRoles(String names) {
-    Set<Role> roles = EnumSet.noneOf(Role.class);
-    for (String name : Splitter.on(',').split(names.toLowerCase(Locale.ROOT))) {
-      Optional<Role> role = Role.findByName(name);
-      if (role.isEmpty()) {
-        return Set.of();
-      }
-      roles.add(role.get());
-    }
-    return roles;
-  }
-
-  private static String formatRoles(Set<Role> roles) {
-    return roles.stream().map(Role::getName).collect(Collectors.joining(","));
+            .formatted(required.getName(), entry.role().getName()));
   }
 
   private static String computeHash(String token) {
@@ -139,13 +117,13 @@ final class TokenTable implements Authorizer {
       findEntry(hash, required);
     }
 
-    /** Has the token's present roles, so that an open stream loses a role with it. */
+    /** Has the token's present role, so that an open stream loses its permissions with it. */
     @Override
     public Caller getCaller() {
       Entry entry = entriesByHash.get(hash);
       return entry == null
-          ? new Caller("revoked", Set.of(), scope)
-          : new Caller(entry.name(), entry.roles(), scope);
+          ? new Caller("revoked", hash, Role.READER, scope)
+          : new Caller(entry.name(), hash, entry.role(), scope);
     }
   }
 }

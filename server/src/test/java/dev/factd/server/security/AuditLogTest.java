@@ -23,6 +23,8 @@ final class AuditLogTest {
             .addChanges(Change.newBuilder().setDeleteEvidence(key))
             .build();
 
-    assertThat(AuditLog.findAdministrativeChanges(request)).hasSize(expectedCount);
+    assertThat(request.getChangesList())
+        .filteredOn(AuditLog::isAdministrative)
+        .hasSize(expectedCount);
   }
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 final class TokenFilesTest {
@@ -26,41 +27,24 @@ final class TokenFilesTest {
   private final StringWriter output = new StringWriter();
 
   @Test
-  void writerOfANewDirectoryNeverDeploys() throws Exception {
-    generateCredentials();
-    Files.delete(directory.resolve("deployer.token"));
-    generateCredentials();
-    assertThat(canDeploy("writer")).isFalse();
-
-    // As when only the tokens are copied to the directory of a new authority.
-    Files.delete(directory.resolve("writer-policy"));
+  void writerOfAnOldDirectoryDoesNotDeploy() throws Exception {
+    Files.writeString(directory.resolve("writer.token"), OLD_TOKEN);
+    Files.writeString(directory.resolve("writer-policy"), "write-and-deploy");
     generateCredentials();
 
     assertThat(canDeploy("writer")).isFalse();
     assertThat(canDeploy("deployer")).isTrue();
   }
 
-  @Test
-  void existingAndRotatedWritersKeepDeploying() throws Exception {
-    Files.writeString(directory.resolve("writer.token"), OLD_TOKEN);
-    generateCredentials();
-    Files.move(directory.resolve("writer.token"), directory.resolve("writer-old.token"));
-    generateCredentials();
-    assertThat(runCommand(new AddTokenCommand(), "writer-rates --prefix=rate/")).isZero();
-
-    assertThat(canDeploy("writer-old")).isTrue();
-    assertThat(canDeploy("writer")).isTrue();
-    assertThat(canDeploy("writer-rates")).isFalse();
-  }
-
-  @Test
-  void writerInAHashFileWithoutNamesKeepsDeploying() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"writer %s", "writer,deployer %s writer"})
+  void writerInAnOldHashFileIsAcceptedAndDoesNotDeploy(String lineFormat) throws Exception {
     Files.writeString(directory.resolve("writer.token"), OLD_TOKEN);
     Files.writeString(
         Files.createDirectory(directory.resolve("node-0")).resolve("token-hashes"),
-        "writer " + Hashing.sha256().hashString(OLD_TOKEN, UTF_8));
+        lineFormat.formatted(Hashing.sha256().hashString(OLD_TOKEN, UTF_8)));
 
-    assertThat(canDeploy("writer")).isTrue();
+    assertThat(canDeploy("writer")).isFalse();
   }
 
   @Test

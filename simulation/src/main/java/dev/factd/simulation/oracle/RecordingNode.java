@@ -16,6 +16,7 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Session;
 import dev.factd.core.wire.PeerMessage;
+import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.ConsumeRequest;
 import dev.factd.protocol.ConsumeResponse;
@@ -146,8 +147,9 @@ public final class RecordingNode implements NodeApi {
   }
 
   @Override
-  public CompletableFuture<WriteResponse> write(WriteRequest request, Cancellation cancellation) {
-    return observeWrite(request, () -> node.write(request, cancellation));
+  public CompletableFuture<WriteResponse> write(
+      WriteRequest request, Cancellation cancellation, Consumer<List<Change>> stageCheck) {
+    return observeWrite(request, () -> node.write(request, cancellation, stageCheck));
   }
 
   private CompletableFuture<WriteResponse> observeWrite(
@@ -360,9 +362,11 @@ public final class RecordingNode implements NodeApi {
   }
 
   @Override
-  public Session<ConsumeRequest> openConsumeSession(Session.Sink<ConsumeResponse> sink) {
+  public Session<ConsumeRequest> openConsumeSession(
+      Session.Sink<ConsumeResponse> sink, Consumer<String> prefixCheck) {
     return observeSession(
-        node.openConsumeSession(observeSink(sink, this::recordNotices)), request -> {});
+        node.openConsumeSession(observeSink(sink, this::recordNotices), prefixCheck),
+        request -> {});
   }
 
   private void recordNotices(ConsumeResponse response) {

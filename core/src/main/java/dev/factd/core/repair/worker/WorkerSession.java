@@ -1,5 +1,7 @@
 package dev.factd.core.repair.worker;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import dev.factd.core.api.EncodedResponse;
 import dev.factd.core.api.Session;
 import dev.factd.core.table.ByteWriter;
@@ -14,6 +16,7 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
 import dev.factd.protocol.WorkerInfo;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** One worker's stream to this node. The stream's thread writes, and shard leaders read. */
@@ -30,6 +33,7 @@ public final class WorkerSession {
   /** The same for all workers that offer the same function versions. */
   final long functionsHash;
 
+  private final Set<String> functionNames;
   private final long leaseNanos;
   private final Pacer pacer;
   private volatile int capacity = UNDECLARED;
@@ -49,6 +53,10 @@ public final class WorkerSession {
             .mapToLong(
                 offer -> KeyHash.of(KeyHash.FUNCTION, offer.getFunction()) * offer.getVersion())
             .sum();
+    this.functionNames =
+        hello.getFunctionsList().stream()
+            .map(FunctionOffer::getFunction)
+            .collect(toUnmodifiableSet());
     this.leaseNanos = toNanos(hello.getLeaseMs(), DEFAULT_LEASE_MILLIS);
     this.lastMessageNanos = now;
     this.pacer = new Pacer(REFILL_NANOS);
@@ -58,6 +66,11 @@ public final class WorkerSession {
   static long toNanos(int unsignedMillis, int defaultMillis) {
     return TimeUnit.MILLISECONDS.toNanos(
         unsignedMillis == 0 ? defaultMillis : Integer.toUnsignedLong(unsignedMillis));
+  }
+
+  /** The stream's token has been checked against these functions, and against no others. */
+  public boolean offersFunction(String function) {
+    return functionNames.contains(function);
   }
 
   /** A stream is replaced while its worker has a newer one to this node. It gets no lease. */
