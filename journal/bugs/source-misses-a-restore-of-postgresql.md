@@ -14,5 +14,6 @@ starts with that transaction again. Any other first transaction, or a keepalive 
 
 **Cost.** One transaction every 10 s in PostgreSQL, and a restart decodes the last transaction again. The record `commit` is new, and `state` keeps its format. A state of 0.6.0 causes one snapshot.
 Since the slot trails by one commit, the source must not be a synchronous standby, and refuses a `synchronous_standby_names` that could select it by `*`.
+At first it checked that only at its start, and a tester blocked the application's commits with a reload. Each probe now checks it.
 
 **Tests.** `SourceRecoveryTest.restoredDataDirectoryCausesASnapshot`, `crashAndRestartsCauseNoSnapshot`, `slotOfIdleTablesAdvances`.

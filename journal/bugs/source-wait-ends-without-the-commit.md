@@ -16,7 +16,8 @@ in the record `barrier`. A caller reads the version of `position`, and waits for
 | The caller writes a request record | A reader's token cannot. |
 
 **Cost.** A wait now needs a running source, also for an old LSN. The source writes up to 20 revisions a second on an idle database, as it did on a busy one, and has a third connection.
-The SDKs of 0.6.0 still compare only the LSN.
+With three nodes on 4 shared cores, the median of 100 waits was 38 to 59 ms in three runs, where a row of 0.6.0 was readable after 10 to 17 ms. An idle PostgreSQL used 2% of a core instead of at most 0.4%,
+and a source that had just started about 20% instead of 9%. The SDKs of 0.6.0 still compare only the LSN.
 
 A related find: an aborted `ALTER TABLE` counted as open DDL, and blocked waits until every older transaction had ended. The query now asks `pg_xact_status`.
 

@@ -197,8 +197,11 @@ class SourceRecoveryTest extends SourceFixture {
 
   @Test
   void serverThatCouldTakeTheSourceForItsSynchronousStandbyIsRefused() throws Exception {
+    createAmounts(1);
+    Connector source = startSource(AMOUNT_TABLE);
     setStandbyNames("*");
     try {
+      assertThat(source.waitForExit(ExitStatus.FAILURE)).contains("synchronous_standby_names");
       assertThat(launchSource(AMOUNT_TABLE).waitForExit(ExitStatus.FAILURE))
           .contains("synchronous_standby_names");
     } finally {

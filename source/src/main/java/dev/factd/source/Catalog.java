@@ -171,10 +171,15 @@ final class Catalog {
         level.equals("logical"),
         "wal_level is %s. Set it to logical, and restart PostgreSQL",
         level);
-    String standbys =
-        database.queryRows("SHOW synchronous_standby_names", row -> row.getString(1)).getFirst();
+    checkStandbyNames(
+        database.queryRows("SHOW synchronous_standby_names", row -> row.getString(1)).getFirst());
+  }
+
+  /** The source confirms a commit only after it is visible, so no commit may wait for it. */
+  static void checkStandbyNames(String standbys) {
     require(
-        !standbys.contains("*") || standbys.matches("(?i)\\s*ANY\\s.*"),
+        !(standbys.contains("*") || standbys.contains("factd source"))
+            || standbys.matches("(?i)\\s*ANY\\s.*"),
         "synchronous_standby_names is '%s', so commits could wait for the source in place of a"
             + " standby. Name the standbys, or use ANY",
         standbys);

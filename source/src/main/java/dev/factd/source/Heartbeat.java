@@ -62,9 +62,7 @@ final class Heartbeat {
     if (nanos - coveredNanos >= intervalNanos && getRemainingMillis(nanos) > 0) {
       coveredNanos = nanos;
       hasUnusedLease = true;
-      // With an unchanged value, the put would count as a renewal, and end the hold of the rows.
-      ByteString value = ByteString.copyFromUtf8(Long.toString(nanos));
-      changes.addChange(leaseKey, createPut(leaseKey, value, leaseTtl.toMillis()));
+      changes.addChange(leaseKey, createPut(leaseKey, leaseTtl.toMillis()));
       changes.setValue(SystemKeys.getSourceErrorKey(config.name), null);
     }
   }
@@ -81,7 +79,9 @@ final class Heartbeat {
     }
     WriteRequest request =
         WriteRequest.newBuilder()
-            .addChanges(createPut(SystemKeys.getSourceHeartbeatKey(config.name), VALUE, ttlMillis))
+            .addChanges(createPut(SystemKeys.getSourceHeartbeatKey(config.name), ttlMillis))
+            // Its expiry would end the hold of the rows that come with the next lease.
+            .addChanges(Change.newBuilder().setDeleteEvidence(leaseKey))
             .addConditions(Condition.newBuilder().setKey(leaseKey).setVersion(revision))
             .setKeepsUnchangedVersions(true)
             .setMaxHoldMs(0)
@@ -100,9 +100,9 @@ final class Heartbeat {
     return config.heartbeatTtl.minusNanos(System.nanoTime() - nanos).toMillis();
   }
 
-  private static Change createPut(String key, ByteString value, long ttlMillis) {
+  private static Change createPut(String key, long ttlMillis) {
     return Change.newBuilder()
-        .setPut(Put.newBuilder().setKey(key).setValue(value).setTtlMs((int) ttlMillis))
+        .setPut(Put.newBuilder().setKey(key).setValue(VALUE).setTtlMs((int) ttlMillis))
         .build();
   }
 }

@@ -30,7 +30,8 @@ final class StreamMonitor implements AutoCloseable {
   private static final String PROBE_QUERY =
       """
       SELECT pg_current_wal_insert_lsn() - '0/0', pg_current_wal_flush_lsn() - '0/0',
-        (SELECT active_pid FROM pg_replication_slots WHERE slot_name = ?)
+        (SELECT active_pid FROM pg_replication_slots WHERE slot_name = ?),
+        current_setting('synchronous_standby_names')
       """;
 
   /**
@@ -39,7 +40,7 @@ final class StreamMonitor implements AutoCloseable {
    */
   record Probe(long lsn, long nanos, long revision) {}
 
-  private record ServerStatus(long insertLsn, long flushLsn, int activePid) {}
+  private record ServerStatus(long insertLsn, long flushLsn, int activePid, String standbyNames) {}
 
   private interface Task {
     void run() throws SQLException;
@@ -120,9 +121,12 @@ final class StreamMonitor implements AutoCloseable {
         database
             .queryRows(
                 PROBE_QUERY,
-                row -> new ServerStatus(row.getLong(1), row.getLong(2), row.getInt(3)),
+                row ->
+                    new ServerStatus(
+                        row.getLong(1), row.getLong(2), row.getInt(3), row.getString(4)),
                 config.slot)
             .getFirst();
+    Catalog.checkStandbyNames(status.standbyNames());
     slot.checkIsStreaming(status.activePid());
     addProbe(new Probe(status.insertLsn(), nanos, revision));
     // The stream has only flushed WAL. The commit of a marker flushes it.
