@@ -8,10 +8,12 @@ Writes of a rate were held for up to 5 s, although all its readers waited for gu
 **Cause.** `TaskStarter` took every guarded prediction for a required input. `InputDescriber` described a guarded status row as a running repair.
 
 **Fix.** A task is guarded if its current run has requested the record, or if nothing else that its commit read has changed. Otherwise the function runs without that input.
-A change of the closure queues a guarded fact again. Its readers see it as blocked.
+Its readers see it as blocked. After changes of their closures, a shard queues its guarded facts again once those changes have paused for 1.5 s, or else after a minute.
 
 Always running the function first is simpler, but a guarded import would then cost a run and a logged outcome for each dependent.
 
-**Cost.** Under a guard, a fact whose other inputs change runs once for each such change, until it requests the guarded record.
+The first fix queued a guarded fact at each change. A tester (a model) found that a feed then ran 5,000 guarded readers without end, and that each of its writes was held for 1 s.
 
-**Tests.** `GuardTest.guardBlocksOnlyTheFactsThatReadItsPrefix` and `writesAreNotHeldForTheReadersOfAGuardedFact`.
+**Cost.** Under a guard, a fact whose other inputs have changed runs once at each recheck. Beside a feed, a switch to unguarded evidence can take a minute.
+
+**Tests.** `GuardTest.guardBlocksOnlyTheFactsThatReadItsPrefix`, `feedDoesNotRunGuardedFactsAgain` and `writesAreNotHeldForTheReadersOfAGuardedFact`.

@@ -21,7 +21,8 @@ If `set-version` has completed the rollout, the command waits for the repairs of
 | Stop at every blocked fact | If the old workers are gone, a total waits for facts that have not moved, which is a deadlock. In that case the steps go on, and only the end waits. |
 | Move facts back for a lower percentage | Not built: an abort does that. |
 
-A fact that never had a value has no withdrawal, so for those facts a rise of the function's total still decides.
+A fact that never had a value has no withdrawal, so for those facts a rise of the function's total still decides. The first fix took an undefined input in any bucket
+for a failure of the new version, as a tester (a model) found.
 
 **Cost.** From feature level 1 on: one more operation in a shard entry that has moved facts, a few bytes for each function in a shard's snapshot, and a version for each shard in the rollout's row.
 Many stale or FAILED facts slow a rollout, since each pass reads their records. Below that level, rollouts behave as before.

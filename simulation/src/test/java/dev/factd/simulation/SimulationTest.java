@@ -73,7 +73,6 @@ class SimulationTest {
             .toList();
 
     assertThat(coverages).anyMatch(coverage -> coverage.rolloutCount() > 0);
-    assertThat(coverages).anyMatch(coverage -> coverage.blockedReaderCount() > 0);
   }
 
   @Test

@@ -198,6 +198,8 @@ final class RolloutCensus {
       RunOutcome outcome = RunOutcomes.getOutcome(record);
       if (outcome.getUndefinedFactHash() != 0) {
         effects.setUndefinedInputCount(effects.getUndefinedInputCount() + 1);
+        effects.setMovedUndefinedInputCount(
+            effects.getMovedUndefinedInputCount() + (lacksFirstValue ? 1 : 0));
         if (RunOutcomes.hasCurrentRun(outcome, term.store().getSegments())) {
           return;
         }

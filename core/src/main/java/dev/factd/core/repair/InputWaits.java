@@ -130,7 +130,7 @@ final class InputWaits {
   /** A key of the task's closure has changed, so it may no longer read the input that it awaits. */
   void recordChange(Task task) {
     if (task.state == Task.State.GUARDED) {
-      tasks.enqueue(task, false);
+      tasks.recordGuardedChange();
     }
     if (task.inputWait != null && task.inputWait.hasBatchListener()) {
       recordBatchChange(task);

@@ -316,6 +316,11 @@ final class LeaseReads {
     lease.offer.getSession().answerRead(request, Outcome.OUTCOME_PARKED);
     if (refusal == null || countUnadmittedRuns(task, missing) < MAX_UNADMITTED_RUN_COUNT) {
       leases.releaseLease(lease, Outcome.OUTCOME_PARKED);
+      if (isGuarded && task.attempt == null) {
+        // The run is superseded, and under churn so would the next one be.
+        tasks.setState(task, Task.State.GUARDED);
+        tasks.recordGuardedChange();
+      }
     } else if (refusal.isTemporary() || isGuarded) {
       leases.deferForMemory(lease, Outcome.OUTCOME_PARKED);
     } else {

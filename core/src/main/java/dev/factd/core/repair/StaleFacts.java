@@ -61,6 +61,14 @@ final class StaleFacts {
     this.loader = loader;
     this.window = window;
     this.parkedFacts = parkedFacts;
+    tasks
+        .getGuardRecheck()
+        .setListener(
+            () -> {
+              tasks.queueGuardedTasks();
+              backlog.queueGuardedLists();
+            },
+            this::getCount);
   }
 
   int getCount() {
@@ -153,7 +161,13 @@ final class StaleFacts {
       }
     } else if (rows.hasFlag(row, StatusRows.HAS_ATTEMPT)) {
       RunOutcome outcome = RunOutcomes.getOutcome(record);
-      if (!RunOutcomes.hasCurrentRun(outcome, segments)) {
+      if (RunOutcomes.hasCurrentRun(outcome, segments)) {
+        return;
+      }
+      if (hasGuardedRow(record.getHash()) && !rows.hasFlag(row, StatusRows.FAILED)) {
+        backlog.setFlags(row, rows.getFlags(row) & ~StatusRows.HAS_ATTEMPT);
+        tasks.recordGuardedChange();
+      } else {
         queueRow(row, record, changedKeyHint, StatusRows.HAS_ATTEMPT | StatusRows.FAILED);
       }
     }
@@ -165,7 +179,9 @@ final class StaleFacts {
       updateFunction(record.getHash());
     }
     checkFact(record, changedKeyHint);
-    queueRowIfGuarded(record, changedKeyHint);
+    if (hasGuardedRow(record.getHash())) {
+      tasks.recordGuardedChange();
+    }
     int row = backlog.getParkedCount() == 0 ? NO_ROW : parkedFacts.findParkedRow(record.getHash());
     if (row == NO_ROW) {
       return;
@@ -183,13 +199,9 @@ final class StaleFacts {
     }
   }
 
-  /** After a change of its closure, the fact may no longer read the guarded record. */
-  private void queueRowIfGuarded(RecordView record, long changedKeyHint) {
-    int row =
-        term.evidence().getSystemRecords().hasGuard() ? backlog.findRow(record.getHash()) : NO_ROW;
-    if (row != NO_ROW && backlog.getKey(row).state() == State.GUARDED) {
-      queueRow(row, record, changedKeyHint, 0);
-    }
+  private boolean hasGuardedRow(long factHash) {
+    int row = term.evidence().getSystemRecords().hasGuard() ? backlog.findRow(factHash) : NO_ROW;
+    return row != NO_ROW && backlog.getKey(row).state() == State.GUARDED;
   }
 
   /** Gives the fact's task or row the version that its bucket now has. */

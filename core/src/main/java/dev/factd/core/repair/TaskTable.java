@@ -52,6 +52,7 @@ final class TaskTable {
   private final TaskTimers timers;
   private final HintCache hintCache;
   private final LeaseIndex leases = new LeaseIndex();
+  private final GuardRecheck guardRecheck = new GuardRecheck();
   private final UnblockedFacts unblockedFacts;
   private final FailureMessages failureMessages;
   // Oldest first.
@@ -293,6 +294,15 @@ final class TaskTable {
     queueIdleTasks(task -> task.state == Task.State.NO_WORKER && task.function.equals(function));
   }
 
+  /** The closure of a guarded fact has changed, so it may no longer read the guarded record. */
+  void recordGuardedChange() {
+    guardRecheck.recordChange(term.loop().getNanoTime());
+  }
+
+  GuardRecheck getGuardRecheck() {
+    return guardRecheck;
+  }
+
   void queueGuardedTasks() {
     queueIdleTasks(task -> task.state == Task.State.GUARDED);
   }
@@ -412,7 +422,9 @@ final class TaskTable {
   boolean dropStaleAttempt(Task task) {
     if (task.attempt != null && !term.store().getSegments().isCurrent(task.attempt.closure)) {
       dropAttempt(task);
-      if (task.state != Task.State.LEASED && task.state != Task.State.NO_WORKER) {
+      if (task.state == Task.State.GUARDED) {
+        recordGuardedChange();
+      } else if (task.state != Task.State.LEASED && task.state != Task.State.NO_WORKER) {
         enqueue(task, false);
         return true;
       }
@@ -570,5 +582,6 @@ final class TaskTable {
 
   void tick(long now) {
     timers.runDueActions(now, Integer.MAX_VALUE);
+    guardRecheck.tick(now);
   }
 }

@@ -91,6 +91,8 @@ final class RolloutCounts {
         .setBlockedDependentCount(
             first.getBlockedDependentCount() + second.getBlockedDependentCount())
         .setUndefinedInputCount(first.getUndefinedInputCount() + second.getUndefinedInputCount())
+        .setMovedUndefinedInputCount(
+            first.getMovedUndefinedInputCount() + second.getMovedUndefinedInputCount())
         .addAllBlockedStates(
             Stream.concat(
                     first.getBlockedStatesList().stream(), second.getBlockedStatesList().stream())

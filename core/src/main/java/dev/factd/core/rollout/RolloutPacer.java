@@ -146,8 +146,11 @@ final class RolloutPacer {
    */
   private static long countMovedFailures(RolloutRow.Builder rollout, RolloutProgress progress) {
     RolloutEffects effects = progress.getEffects();
-    long movedCount = progress.getNewFailedCount() + effects.getUndefinedInputCount();
-    long totalCount = movedCount + progress.getOldFailedCount();
+    long movedCount = progress.getNewFailedCount() + effects.getMovedUndefinedInputCount();
+    long totalCount =
+        progress.getNewFailedCount()
+            + progress.getOldFailedCount()
+            + effects.getUndefinedInputCount();
     if (!rollout.hasAcceptedFailedCount()) {
       rollout.setAcceptedFailedCount(totalCount);
     }

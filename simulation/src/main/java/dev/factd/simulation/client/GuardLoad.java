@@ -7,6 +7,7 @@ import dev.factd.protocol.Change;
 import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.cluster.SimulatedCluster;
+import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.RandomGraph;
 import dev.factd.simulation.runtime.Scheduler;
 import java.util.function.BooleanSupplier;
@@ -16,9 +17,15 @@ final class GuardLoad {
   private final Scheduler scheduler;
   private final Writer writer;
   private final RandomGraph graph;
+  private final InspectionLoad inspectionLoad;
   private boolean hasGuard;
 
-  GuardLoad(SimulatedCluster cluster, ClientTransport transport, RandomGraph graph) {
+  GuardLoad(
+      SimulatedCluster cluster,
+      ClientTransport transport,
+      RandomGraph graph,
+      InspectionLoad inspectionLoad) {
+    this.inspectionLoad = inspectionLoad;
     this.scheduler = cluster.getScheduler();
     this.writer = new Writer(cluster, transport);
     this.graph = graph;
@@ -27,6 +34,11 @@ final class GuardLoad {
   void start(BooleanSupplier isActive) {
     startGuard();
     scheduler.repeatWhile(isActive, 300 * MILLISECOND, this::startGuard);
+    // A fact whose first run has requested a guarded record is a dependent of it.
+    scheduler.repeatWhile(
+        () -> hasGuard,
+        30 * MILLISECOND,
+        () -> inspectionLoad.listDependents(Key.ofEvidence(graph.drawEvidenceKey())));
   }
 
   /** Whether a guard may exist. */

@@ -105,6 +105,12 @@ final class InspectionLoad {
     scheduler.schedule(5 * Scheduler.MILLISECOND, () -> sendPage(request.build(), sample));
   }
 
+  /** Lists the dependents of {@code key}, without a filter. */
+  void listDependents(Key key) {
+    ListFactsRequest.Builder request = ListFactsRequest.newBuilder().setDependsOn(key.toInputKey());
+    sendPage(request.setIncludeUnknown(true).build(), drawSample());
+  }
+
   private void sendPage(ListFactsRequest request, LookupRequest sample) {
     transport.sendCall(
         cluster.drawNodeId(),

@@ -107,7 +107,7 @@ public final class Workload {
 
   /** Adds guards to the started load. Returns whether one may exist. */
   public BooleanSupplier startGuards() {
-    GuardLoad load = new GuardLoad(cluster, transport, graph);
+    GuardLoad load = new GuardLoad(cluster, transport, graph, inspectionLoad);
     load.start(() -> isActive);
     return load::hasGuard;
   }

@@ -16,6 +16,7 @@ import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.simulation.oracle.HistoryChecker;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,12 @@ class GuardTest {
       endGuard(context);
       assertThat(waitForRepairs(context, revision, 2_000).getIsDone()).isTrue();
       assertThat(context.lookupFact(0, "quote").getStatus()).isEqualTo(FACT_STATUS_VALID);
+      context.runFor(1_000);
+      assertThat(
+              HistoryChecker.checkHistory(context.cluster.getHistory(), context.catalog)
+                  .blockedReaderCount())
+          .as("readers for which the oracle has checked the listing")
+          .isPositive();
     }
   }
 
@@ -129,7 +136,7 @@ class GuardTest {
       context.putEvidence("switch", 1);
       context.defineFact("hinted", TestCluster.createProgram(1_000, 1, fallback), List.of(cost));
 
-      context.runFor(500);
+      context.runFor(2_000);
       assertThat(context.cluster.getHistory().getNotices("switched")).hasSize(2);
       assertThat(context.cluster.getHistory().getNotices("hinted")).hasSize(1);
     }
@@ -146,13 +153,36 @@ class GuardTest {
       context.putEvidence("cost/1", 2);
       context.runFor(5_000);
 
-      for (int value = 0; value < 6; value++) {
-        WriteRequest.Builder put = context.createWrite(Writer.createPut("rate", value)).toBuilder();
-        assertThat(
-                context.waitFor(context.getApi(0).write(put.clearMaxHoldMs().build())).getHeldMs())
-            .isZero();
-        context.runFor(500);
-      }
+      assertNoWriteOfTheRateIsHeld(context);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 5_000})
+  void feedDoesNotRunGuardedFactsAgain(int durationMillis) {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence(GUARD_KEY, 1);
+      context.defineFact(
+          "quote", Key.ofEvidence("rate"), Key.ofFact("fee"), Key.ofEvidence("cost/1"));
+      context.defineFact("fee");
+      context.startWorker();
+      context.runFor(durationMillis);
+      int leaseCount = context.cluster.getHistory().getLeasedKeys().size();
+
+      assertNoWriteOfTheRateIsHeld(context);
+
+      assertThat(context.cluster.getHistory().getLeasedKeys()).hasSize(leaseCount);
+      assertThat(context.explainFact("quote").getRepairState())
+          .isEqualTo(REPAIR_STATE_INPUT_GUARDED);
+    }
+  }
+
+  private static void assertNoWriteOfTheRateIsHeld(TestCluster context) {
+    for (int value = 0; value < 6; value++) {
+      WriteRequest.Builder put = context.createWrite(Writer.createPut("rate", value)).toBuilder();
+      assertThat(context.waitFor(context.getApi(0).write(put.clearMaxHoldMs().build())).getHeldMs())
+          .isZero();
+      context.runFor(500);
     }
   }
 

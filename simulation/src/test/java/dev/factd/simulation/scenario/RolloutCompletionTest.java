@@ -83,6 +83,22 @@ class RolloutCompletionTest {
   }
 
   @Test
+  void undefinedInputOfAFactThatHasNotMovedDoesNotPauseTheRollout() {
+    try (TestCluster context = startWithValidQuotes()) {
+      startWorker(context, 2);
+      startRollout(context, 2, 1);
+      waitForState(context, ROLLOUT_STATE_AT_TARGET);
+      assertThat(Key.ofBucket(FUNCTION, "new").bucket()).isGreaterThan(21);
+      context.defineFact("new", Key.ofFact("undefined"));
+      context.runFor(1_000);
+
+      startRollout(context, 2, 2);
+
+      waitForState(context, ROLLOUT_STATE_AT_TARGET);
+    }
+  }
+
+  @Test
   void rolloutWaitsForFactsThatWereStaleBeforeTheirMove() {
     try (TestCluster context = new TestCluster(1)) {
       context.defineFact("slow", TestCluster.createProgram(Integer.MAX_VALUE, 5_000, RATE));
