@@ -54,6 +54,11 @@ public interface StateMachine {
     return 1;
   }
 
+  /** Returns whether a snapshot is due however short the log is. Any thread may call this. */
+  default boolean needsSnapshot() {
+    return false;
+  }
+
   /** Captures the state after the entries applied so far. At most one capture is open at a time. */
   Snapshot captureSnapshot();
 

@@ -89,7 +89,8 @@ final class Snapshotter {
     boolean isDue =
         isRequested
             || logBytes > dueLogBytes
-            || (isEarlySnapshotDue && !storage.isAnyReplicaSaving());
+            || ((isEarlySnapshotDue || stateMachine.needsSnapshot())
+                && !storage.isAnyReplicaSaving());
     if (isDue && !isBusy && position.index() > snapshotIndex && !RecoveryEpoch.isDue(position)) {
       isBusy = true;
       Membership membership = core.getMembership(position.index());

@@ -39,6 +39,7 @@ final class MemoryReporter {
   private final FailureDetector failureDetector;
   // The heartbeat intervals for which the reports still say that a compaction runs.
   private int compactingIntervalCount;
+  private MemorySize replayExcess = MemorySize.ZERO;
 
   MemoryReporter(Member member, Environment environment, FailureDetector failureDetector) {
     this.member = member;
@@ -50,7 +51,9 @@ final class MemoryReporter {
   void tick() {
     compactingIntervalCount = Math.max(0, compactingIntervalCount - 1);
     boolean isTight = reports.isShortOffHeap(member.getConfig().nodeId());
+    replayExcess = member.root.getReplayMemory().sampleExcess();
     for (ShardReplica replica : member.shards.getReplicas()) {
+      replayExcess = replayExcess.plus(replica.getReplayMemory().sampleExcess());
       if (replica.compact(COMPACTION_STEP_SIZE, isTight)) {
         compactingIntervalCount = COMPACTION_REPORT_COUNT;
       }
@@ -73,7 +76,8 @@ final class MemoryReporter {
       return report.build();
     }
     ClusterLayout layout = member.getLayout();
-    MemorySize expectedSize = MemorySize.ZERO;
+    // New data must also fit beside the deleted records that a start would load.
+    MemorySize expectedSize = replayExcess;
     MemorySize epochSize = MemorySize.ZERO;
     MemorySize stormSize = MemorySize.ZERO;
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {

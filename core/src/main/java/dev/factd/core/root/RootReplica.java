@@ -10,10 +10,13 @@ import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.memory.HeapBudgets;
+import dev.factd.core.memory.ReplayMemory;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.MembershipChanges;
 import dev.factd.core.placement.ReplicaCounts;
 import dev.factd.core.placement.ShardFounding;
+import dev.factd.core.table.MemorySize;
+import dev.factd.core.table.RecordTable;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.Leadership;
@@ -36,6 +39,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +74,7 @@ public final class RootReplica implements StateMachine {
   private List<Integer> acceptedLossShards = List.of();
   private Members members = new Members(List.of(), List.of());
   private Executor allocator = Runnable::run;
+  private final ReplayMemory replayMemory = new ReplayMemory(this::getLiveSize);
   private long leaderStartRevision;
   private boolean isCaughtUp;
   private boolean isStartingEpoch;
@@ -437,9 +442,24 @@ public final class RootReplica implements StateMachine {
     publishReplacedState();
   }
 
+  private MemorySize getLiveSize() {
+    return Stream.of(state.table.getRows().records)
+        .map(RecordTable::getLiveSize)
+        .reduce(MemorySize.ZERO, MemorySize::plus);
+  }
+
+  public ReplayMemory getReplayMemory() {
+    return replayMemory;
+  }
+
+  @Override
+  public boolean needsSnapshot() {
+    return replayMemory.needsSnapshot();
+  }
+
   @Override
   public Snapshot captureSnapshot() {
-    return new RootSnapshot(state, feed.copyUnstableEntries());
+    return replayMemory.trackSnapshot(new RootSnapshot(state, feed.copyUnstableEntries()));
   }
 
   /** Captures the stable state for {@link RootBackup}. */
@@ -477,6 +497,7 @@ public final class RootReplica implements StateMachine {
       contents.replaceState(state);
       publishReplacedState();
     }
+    replayMemory.recordLoadedSnapshot();
     contents.unstableEntries().forEach(feed::receiveEntry);
     exchange.advance();
   }

@@ -15,6 +15,7 @@ import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.ShardEntry;
 import dev.factd.core.fact.SplitState;
 import dev.factd.core.index.ReplicaIndex;
+import dev.factd.core.memory.ReplayMemory;
 import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.root.Barrier;
@@ -66,6 +67,7 @@ public final class ShardReplica implements StateMachine {
   final ShardHost host;
   final EventLoop loop;
   private final long randomSeed;
+  private final ReplayMemory replayMemory = new ReplayMemory(this::getLiveSize);
   private final CoalescedTask compactionStep;
   private int remainingCompactionCount;
   private volatile FactStore store;
@@ -232,6 +234,15 @@ public final class ShardReplica implements StateMachine {
         .getMemorySize()
         .plus(MemorySize.ofOffHeap(index.getPostingBytes()))
         .plus(getStaleMemorySize());
+  }
+
+  private MemorySize getLiveSize() {
+    FactStore current = store;
+    return current.getTable().getLiveSize().plus(current.getSegments().getTable().getLiveSize());
+  }
+
+  public ReplayMemory getReplayMemory() {
+    return replayMemory;
   }
 
   /** Returns the part of {@link #getMemorySize} that grows with the number of stale facts. */
@@ -474,8 +485,13 @@ public final class ShardReplica implements StateMachine {
   }
 
   @Override
+  public boolean needsSnapshot() {
+    return replayMemory.needsSnapshot();
+  }
+
+  @Override
   public Snapshot captureSnapshot() {
-    return store.captureSnapshot();
+    return replayMemory.trackSnapshot(store.captureSnapshot());
   }
 
   @Override
@@ -508,6 +524,7 @@ public final class ShardReplica implements StateMachine {
     index.stop();
     store.destroy();
     store = next;
+    replayMemory.recordLoadedSnapshot();
     index = new ReplicaIndex(next, host.getEvidence(), host.getChanges(), loop);
     if (isCaughtUp) {
       index.start();

@@ -124,6 +124,10 @@ final class RecordHeap {
     return new MemorySize(largeBytes, (long) pageCount * PAGE_BYTES, hugeArrayBytes);
   }
 
+  MemorySize getLiveSize() {
+    return new MemorySize(largeBytes, liveCellBytes);
+  }
+
   /** {@code byteCount} is the length of one array, and negative if that is freed. */
   private void addLargeBytes(int byteCount) {
     largeBytes += byteCount;

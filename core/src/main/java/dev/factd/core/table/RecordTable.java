@@ -94,6 +94,11 @@ public final class RecordTable {
     return heap.getMemorySize().plus(MemorySize.ofOffHeap(handles.getMemoryBytes()));
   }
 
+  /** Returns the memory of the records, without free cells and slots. */
+  public MemorySize getLiveSize() {
+    return heap.getLiveSize();
+  }
+
   /**
    * A tight table is compacted at a quarter of the usual free space, which costs more copying. Any
    * thread may call this.
