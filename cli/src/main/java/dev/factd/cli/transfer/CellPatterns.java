@@ -38,9 +38,10 @@ final class CellPatterns {
               // Err:502
               "\\p{Lu}\\p{Ll}+ ?:5[0-4]\\d"));
 
-  /** Matches 4.00638E+12, 4,00638E+012 and 1e+05, also between the separators of a key. */
+  /** Matches 4.00638E+12, 4,00638E012 and 1e+05, also as a part of a key. */
   private static final Pattern SCIENTIFIC_NUMBER =
-      Pattern.compile("(?<![\\p{Alnum}.])[1-9]([.,]\\d++)?[Ee]\\+\\d{2,3}(?!\\p{Alnum})");
+      Pattern.compile(
+          "((?<!\\d)[1-9][.,]\\d++[Ee]\\+?|(?<![\\p{Alnum}.])[1-9][Ee]\\+)\\d{2,3}(?!\\p{Alnum})");
 
   // Spaces, controls, format characters, and the letters and symbols that have no glyph.
   private static final String INVISIBLE =

@@ -377,7 +377,16 @@ class AmbiguousFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"4.00638E+12", "4,00638E+012", "1e+05", "cost/5.9E+12/net"})
+  @ValueSource(
+      strings = {
+        "4.00638E+12",
+        "4,00638E+012",
+        "1e+05",
+        "cost/5.9E+12/net",
+        "EAN4.00638E+12",
+        "sku.4.00638E+12",
+        "4.00638E12"
+      })
   void roundedKeyIsRefused(String key) throws IOException {
     String text = "key\tvalue\n" + key + "\t1.5E+12\n";
     assertRefused(text, "line 2", key, "rounded", "--unusual-keys store");
