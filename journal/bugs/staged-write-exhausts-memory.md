@@ -24,7 +24,8 @@ also collects its garbage from 60% of the heap, not 70%, since unconfirmed bytes
 **Not built.** Multiplying each reservation by the node count would refuse a full stage on any large cluster. The root leader has no way to refuse a write, and a leader of 0.6.0 would not check.
 Counts in `Stage` would come from the client, which cannot be trusted with them.
 
-**Cost.** A publication needs a barrier and one more pass over its changes. Near a memory limit, large stages are published one at a time, 2 s apart, and the crash of the publishing node blocks them for 35 s.
+**Cost.** A publication needs a barrier and one more pass over its changes. With three nodes and the client on 4 cores of a busy machine, a client process that staged 262,144 new puts of 100 bytes
+took 5.8, 6.0 and 8.7 s, against 4.4, 4.4 and 4.8 s on 0.6.0, in alternating runs. Near a memory limit, large stages are published one at a time, 2 s apart, and the crash of the publishing node blocks them for 35 s.
 A client can no longer publish the same parts again after a failed condition.
 
 **Left.** A change whose encoding exceeds the largest valid put by 64 KiB is now invalid, also in a replay. Only unknown or repeated fields could pad a valid change so. If 0.6.0 has committed more rows than
