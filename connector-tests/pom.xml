@@ -25,5 +25,9 @@
       <version>4.3.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.factd</groupId>
+      <artifactId>factd-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -126,6 +126,7 @@ To understand the design, start with [sharding](sharding.md), [staleness detecti
 | [Scenario tests](scenario-tests.md) | Which faults run on real processes? |
 | [The history checker](history-checker.md) | How is every operation of a large run checked? |
 | [Coverage of the checks](verify-coverage.md) | Why did the checks miss bugs? |
+| [Undetected recoveries](undetected-recoveries.md) | Which operator errors can no node notice? |
 | [Independent review](review.md) | What did reading the code find? |
 | Verification of [0.3.0](verification-0.3.0.md), [0.4.0](verification-0.4.0.md), [0.5.0](verification-0.5.0.md) and [0.6.0](verification-0.6.0.md) | Which runs checked each release? |
 | Verification of [format 4](verification-format-4.md), [the redesign](verification-redesign.md) and [the evidence path](verification-evidence-path.md) | Which runs checked the changes of 0.6.0? |

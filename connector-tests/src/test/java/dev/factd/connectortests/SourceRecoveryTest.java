@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.factd.cli.common.ExitStatus;
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.SystemKeys;
+import dev.factd.testsupport.OpenBugException;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -20,6 +23,7 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The source's PostgreSQL is restored, promoted, slow or silent. */
 class SourceRecoveryTest extends SourceFixture {
@@ -135,6 +139,35 @@ class SourceRecoveryTest extends SourceFixture {
       statement.execute("COMMIT");
       assertThat(waitForFact()).isEqualTo("1");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no index finds the readers of a prefix's absent keys",
+      withExceptions = OpenBugException.class)
+  void guardMakesAReaderOfOnlyAbsentKeysStale() throws Exception {
+    createAmounts(1);
+    startSource(AMOUNT_TABLE).close();
+    defineFact("join", "@/2");
+    assertThat(waitForFact()).isEqualTo("-");
+    executeSql("INSERT INTO @ VALUES (2, 2)");
+    LookupResult result;
+    try (Connection connection = postgres.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; SELECT pg_current_xact_id()");
+      try (var _ = launchSource(AMOUNT_TABLE, "--snapshot")) {
+        String query = "SELECT pid, 1 FROM pg_locks WHERE NOT granted";
+        waitUntilAsserted(() -> assertThat(postgres.queryMap(query)).isNotEmpty());
+        assertThat(readVersion(SystemKeys.getGuardKey("@/"))).isPositive();
+
+        result = client.lookup(name);
+
+        statement.execute("COMMIT");
+        waitForSource();
+      }
+    }
+    OpenBugException.assertBugIsFixed(
+        () -> assertThat(result.getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE));
   }
 
   @Test
