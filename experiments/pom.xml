@@ -53,6 +53,7 @@
               <include>raft/*.java</include>
               <include>raft-core/*.java</include>
               <include>sdk-throughput/*.java</include>
+              <include>time-breakdown/*.java</include>
               <include>verification/*.java</include>
             </includes>
           </java>

@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
 """Prints a JSON line with this machine's counters at each interval, until it gets a signal.
 
-Machine counters and metrics are cumulative. Thread times are the increases since the previous line.
+Machine counters are cumulative. Thread times are the increases since the previous line.
 """
 
 import argparse
 import json
-import re
 import threading
 import time
 import urllib.request
@@ -18,12 +17,7 @@ from typing import Any
 
 PROC = Path("/proc")
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
-METRIC_PATTERN = re.compile(
-    r"^factd_((?:repair_backlog|leases|commits_total|replica_leader|replica_term|revision|ready|degraded"
-    r"|oldest_stale_seconds|held_writes|lookup_duration_seconds_(?:count|sum)|replica_applied_index(?=\{group=\"root))"
-    r"(?:\{.*\})?) (\S+)$",
-    re.MULTILINE,
-)
+OMITTED_STATUS_FIELDS = {"topology", "lookups", "functions", "repair_time", "memory_bytes", "outbox_quota_bytes"}
 OUTPUT_LOCK = threading.Lock()
 
 
@@ -79,14 +73,18 @@ class ThreadSampler:
         return increases
 
 
-def scrape_metrics(url: str) -> dict[str, Any]:
-    """The metrics are null if the node does not answer within 5 s."""
+def omit_fields(message: dict[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in message.items() if name not in OMITTED_STATUS_FIELDS}
+
+
+def read_status(url: str) -> dict[str, Any]:
+    """The status is null if the node does not answer within 5 s. It has only the shards that the node leads."""
     try:
         with urllib.request.urlopen(url, timeout=5) as response:
-            body = response.read().decode()
+            status = json.load(response, object_hook=omit_fields)
     except (OSError, HTTPException):
-        return {"metrics": None}
-    return {"metrics": {name.replace('"', ""): float(value) for name, value in METRIC_PATTERN.findall(body)}}
+        return {"status": None}
+    return {"status": status | {"shards": [shard for shard in status.get("shards", []) if shard.get("leader")]}}
 
 
 def print_samples(read_sample: Callable[[], dict[str, Any]], interval_s: float) -> None:
@@ -105,11 +103,11 @@ def main() -> None:
     parser.add_argument("--disk", required=True, help="the block device, such as vda")
     parser.add_argument("--interval", type=float, default=0.25, help="in seconds")
     parser.add_argument("--java-argument", help="also sample the threads of the JVM with this argument, such as server")
-    parser.add_argument("--metrics-url", help="also scrape a node, such as http://localhost:7600/metrics")
+    parser.add_argument("--status-url", help="also sample a node, such as http://localhost:7600/v1/status")
     options = parser.parse_args()
-    if options.metrics_url:
-        # A slow scrape must not delay the machine's counters.
-        arguments = (lambda: scrape_metrics(options.metrics_url), options.interval)
+    if options.status_url:
+        # A slow status request must not delay the machine's counters.
+        arguments = (lambda: read_status(options.status_url), options.interval)
         threading.Thread(target=print_samples, args=arguments, daemon=True).start()
     threads = ThreadSampler(options.java_argument) if options.java_argument else None
     print_samples(
