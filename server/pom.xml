@@ -77,6 +77,10 @@
     </dependency>
     <dependency>
       <groupId>dev.factd</groupId>
+      <artifactId>factd-test-support</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.factd</groupId>
       <artifactId>factd-launcher</artifactId>
       <scope>test</scope>
     </dependency>

@@ -38,6 +38,7 @@ import dev.factd.protocol.WriteResponse;
 import dev.factd.server.runtime.EventLoops;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
+import dev.factd.testsupport.OpenBugException;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -50,6 +51,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.StatusException;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
@@ -89,6 +91,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests streaming, flow control and error mapping against scripted handlers. */
 final class GrpcServerTest {
@@ -399,16 +402,7 @@ final class GrpcServerTest {
     for (int count = 0; count < 24; count++) {
       request.addChangesBuilder().getPutBuilder().setValue(LARGE_VALUE);
     }
-    // The connection's thread is blocked until all calls have started, so they are interleaved.
-    CompletableFuture<Void> isBlocked = new CompletableFuture<>();
-    CompletableFuture<Void> gate = new CompletableFuture<>();
-    workHandler =
-        _ -> {
-          isBlocked.complete(null);
-          gate.join();
-        };
-    stub.work().write(WorkRequest.getDefaultInstance());
-    isBlocked.join();
+    CompletableFuture<Void> gate = blockConnectionThread();
     List<ListenableFuture<WriteResponse>> writes =
         Stream.generate(() -> FactdGrpc.newFutureStub(channel).write(request.build()))
             .limit(8)
@@ -422,6 +416,52 @@ final class GrpcServerTest {
     assertThatThrownBy(() -> writes.get(responses.indexOf(null)).get())
         .hasMessageContaining("RESOURCE_EXHAUSTED");
     stub.write(request.build());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the incomplete requests of unary calls are counted",
+      withExceptions = OpenBugException.class)
+  void refusesLargeStreamedWritesWhileTooManyHaveArrivedInPart() throws Exception {
+    writeHandler = _ -> CompletableFuture.completedFuture(WriteResponse.getDefaultInstance());
+    WriteRequest.Builder request = createWrite(1).toBuilder();
+    request.addChangesBuilder().setInvalidateFact("quote");
+    for (int count = 0; count < 24; count++) {
+      request.addChangesBuilder().getPutBuilder().setValue(LARGE_VALUE);
+    }
+    CompletableFuture<Void> gate = blockConnectionThread();
+    var calls = Stream.generate(stub::streamWrites).limit(4).toList();
+    for (var call : calls) {
+      call.write(WriteRequests.newBuilder().addRequests(request).build());
+      call.halfClose();
+    }
+    gate.complete(null);
+
+    List<Status.Code> codes = new ArrayList<>();
+    for (var call : calls) {
+      try {
+        assertThat(call.read().getResponses(0).hasError()).isFalse();
+      } catch (StatusException e) {
+        codes.add(e.getStatus().getCode());
+      }
+    }
+
+    OpenBugException.assertBugIsFixed(
+        () -> assertThat(codes).contains(Status.Code.RESOURCE_EXHAUSTED));
+  }
+
+  /** Calls that start before the result is completed are interleaved. */
+  private CompletableFuture<Void> blockConnectionThread() throws Exception {
+    CompletableFuture<Void> isBlocked = new CompletableFuture<>();
+    CompletableFuture<Void> gate = new CompletableFuture<>();
+    workHandler =
+        _ -> {
+          isBlocked.complete(null);
+          gate.join();
+        };
+    stub.work().write(WorkRequest.getDefaultInstance());
+    isBlocked.join();
+    return gate;
   }
 
   @Test

@@ -424,7 +424,7 @@ class MemoryAdmissionTest {
   }
 
   /** Commits the right value with leading zeros. */
-  private static Outcome commitLargeValue(TestCluster context, ManualWorker worker, int zeroCount) {
+  static Outcome commitLargeValue(TestCluster context, ManualWorker worker, int zeroCount) {
     var job = worker.takeJob();
     WorkRequest.Builder request = job.createResultRequest(job.runProgram(), false).toBuilder();
     var result = request.getResultsBuilder(0).getResultsBuilder(0);

@@ -1,0 +1,205 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.factd.consensus.StateMachine;
+import dev.factd.core.api.NodeConfig;
+import dev.factd.core.node.Node;
+import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.Limits;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.protocol.WriteResponse;
+import dev.factd.simulation.client.Writer;
+import dev.factd.simulation.cluster.ClusterSettings;
+import dev.factd.simulation.consensus.RaftSettings;
+import dev.factd.testsupport.OpenBugException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One client's load beside another's requests. The load bypasses the oracle. */
+class OverloadIsolationTest {
+  private static final int LINK_BYTES_PER_SECOND = 2_000_000;
+  private static final int VALUE_BYTES = 100_000;
+  private static final int MAX_WRITE_MILLIS = 3_000;
+  private static final int BACKLOG_WRITE_COUNT = 400;
+
+  @Test
+  void oneLargeGetIsOneTask() {
+    assertThat(measureKeysPerTask(1)).isEqualTo(Limits.MAX_BATCH_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "all Get calls that share a barrier run in one task of the node loop",
+      withExceptions = OpenBugException.class)
+  void concurrentLargeGetsYieldTheNodeLoop() {
+    int keyCount = measureKeysPerTask(40);
+
+    assertBugIsFixed(() -> assertThat(keyCount).isLessThanOrEqualTo(4 * Limits.MAX_BATCH_COUNT));
+  }
+
+  @Test
+  void smallWriteIsAnsweredSoonBesideLargeWritesWithinTheCapacity() {
+    assertThat(measureSmallWriteMillis(LINK_BYTES_PER_SECOND / 2)).isLessThan(MAX_WRITE_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the window of writes counts their changes, and not their bytes",
+      withExceptions = OpenBugException.class)
+  void smallWriteIsAnsweredSoonBesideAnExcessOfLargeWrites() {
+    long writeMillis = measureSmallWriteMillis(3 * LINK_BYTES_PER_SECOND);
+
+    assertBugIsFixed(() -> assertThat(writeMillis).isLessThan(MAX_WRITE_MILLIS));
+  }
+
+  @Test
+  void singleWriteOvertakesTheBacklogOfAnotherNode() {
+    assertThat(countWritesBeforeSingleWrite(2)).isLessThan(BACKLOG_WRITE_COUNT / 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "all clients of a node share one queue of writes",
+      withExceptions = OpenBugException.class)
+  void singleWriteOvertakesTheBacklogOfAnotherClient() {
+    long writeCount = countWritesBeforeSingleWrite(1);
+
+    assertBugIsFixed(() -> assertThat(writeCount).isLessThan(BACKLOG_WRITE_COUNT / 2));
+  }
+
+  @Test
+  void backupRetainsLittleHeapUnderWritesOfNewKeys() {
+    assertThat(measureBackupRetainedBytes("fee/")).isLessThan(8 << 20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each overwritten record is copied to the heap, without a limit",
+      withExceptions = OpenBugException.class)
+  void backupRetainsLittleHeapUnderOverwrites() {
+    long retainedBytes = measureBackupRetainedBytes("rate/");
+
+    assertBugIsFixed(() -> assertThat(retainedBytes).isLessThan(8 << 20));
+  }
+
+  /** Returns the most keys that node 1 has read in one task. A refused call reads none. */
+  private static int measureKeysPerTask(int callCount) {
+    TestCluster context = startCluster(Long.MAX_VALUE);
+    GetRequest request =
+        GetRequest.newBuilder()
+            .addAllKeys(
+                IntStream.range(0, Limits.MAX_BATCH_COUNT)
+                    .mapToObj(index -> "rate/" + index)
+                    .toList())
+            .build();
+    Map<Long, Integer> keyCountsByEvent = new HashMap<>();
+    List<CompletableFuture<Integer>> calls =
+        Stream.generate(() -> getApi(context, 1).getEvidence(request))
+            .map(
+                call ->
+                    call.thenApply(
+                        response ->
+                            keyCountsByEvent.merge(
+                                context.scheduler.getEventCount(),
+                                response.getRecordsCount(),
+                                Integer::sum)))
+            .limit(callCount)
+            .toList();
+    context.waitUntil(() -> calls.stream().allMatch(CompletableFuture::isDone));
+    return Collections.max(keyCountsByEvent.values());
+  }
+
+  /** Returns the virtual time until a write is applied or refused, after 4 s of large writes. */
+  private static long measureSmallWriteMillis(int offeredBytesPerSecond) {
+    TestCluster context = startCluster(LINK_BYTES_PER_SECOND);
+    for (int index = 0; index < 4 * offeredBytesPerSecond / VALUE_BYTES; index++) {
+      var _ = getApi(context, 0).write(createPuts("list/" + index + "/", 1, VALUE_BYTES));
+      context.runFor(1_000L * VALUE_BYTES / offeredBytesPerSecond);
+    }
+    long startNanos = context.scheduler.getTimeNanos();
+    context.waitUntil(
+        getApi(context, 0).write(context.createWrite(Writer.createPut("rate", 1)))::isDone);
+    return (context.scheduler.getTimeNanos() - startNanos) / MILLISECOND;
+  }
+
+  /** Queues a backlog at node 1, and then sends another client's write to {@code nodeId}. */
+  private static long countWritesBeforeSingleWrite(int nodeId) {
+    TestCluster context = startCluster(Long.MAX_VALUE);
+    WriteRequest batch = createPuts("list/", 1_000, 1);
+    List<CompletableFuture<WriteResponse>> backlog =
+        Stream.generate(() -> getApi(context, 1).write(batch)).limit(BACKLOG_WRITE_COUNT).toList();
+    long revision =
+        context
+            .waitFor(
+                getApi(context, nodeId).write(context.createWrite(Writer.createPut("rate", 1))))
+            .getRevision();
+    return backlog.stream()
+        .filter(write -> context.waitFor(write).getRevision() <= revision)
+        .count();
+  }
+
+  /** Stores 32 MB under {@code rate/}, and writes as much again while a backup is open. */
+  private static long measureBackupRetainedBytes(String writtenPrefix) {
+    TestCluster context = TestCluster.startWithShardOnEachNode(1, 1);
+    context.waitUntilReady(0);
+    writeRecords(context, "rate/", 2_000);
+    try (StateMachine.Snapshot backup = context.waitFor(getApi(context, 0).captureRootBackup())) {
+      writeRecords(context, writtenPrefix, 2_001);
+      return backup.getRetainedBytes();
+    }
+  }
+
+  private static void writeRecords(TestCluster context, String prefix, int valueBytes) {
+    for (int index = 0; index < 8; index++) {
+      context.waitFor(
+          getApi(context, 0).write(createPuts(prefix + index + "/", 2_000, valueBytes)));
+    }
+  }
+
+  private static WriteRequest createPuts(String prefix, int putCount, int valueBytes) {
+    WriteRequest.Builder request = WriteRequest.newBuilder().setMaxHoldMs(0);
+    ByteString value = ByteString.copyFrom(new byte[valueBytes]);
+    for (int index = 0; index < putCount; index++) {
+      request.addChangesBuilder().getPutBuilder().setKey(prefix + index).setValue(value);
+    }
+    return request.build();
+  }
+
+  private static Node getApi(TestCluster context, int nodeId) {
+    return context.cluster.getNode(nodeId).getApi();
+  }
+
+  /** Starts three nodes that take no snapshot. Node 0 leads the root group. */
+  private static TestCluster startCluster(long linkBytesPerSecond) {
+    TestCluster context =
+        new TestCluster(
+            1,
+            new ClusterSettings(
+                3,
+                0,
+                3,
+                1,
+                1,
+                NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES,
+                NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS,
+                NodeConfig.DEFAULT_DEAD_NODE_TIMEOUT_MILLIS,
+                0,
+                new RaftSettings(
+                    SECOND, 5 * SECOND, 10_000_000, false, VALUE_BYTES, linkBytesPerSecond)));
+    context.electLeader(TestCluster.ROOT_GROUP, 0);
+    IntStream.range(0, 3).forEach(context::waitUntilReady);
+    return context;
+  }
+}
