@@ -11,14 +11,14 @@ as each of the source's has. A prefix that is new to a source must be empty, unl
 | Rejected option | Why |
 | --- | --- |
 | The sources compare their prefixes | A limited token cannot read another source's records, and other clients could still write. |
-| Decide when the log entry applies | It is exact, but needs a feature level, and an outcome that older SDKs cannot explain. |
+| Check only on the node that receives the write | Built first. A tester paused a node during the claim, and it then admitted puts that stayed for good. |
 
-The node that receives a write checks it against its own table. So a write that is admitted before that node has the claim can still apply after it, and stays until the next snapshot. Two overlapping claims in that interval both succeed;
-each source is then refused the shared keys, and exits. Nodes of 0.6.0 check nothing.
+The receiving node checks first, and names the owner. From feature level 1, the root state checks again when the write applies; below it, a node that lags or runs 0.6.0 still admits the write.
+Two overlapping claims in one log entry both succeed, and each source is then refused the shared keys.
 
 A fact that has read only absent keys is still not held back by a guard: no index finds it, since closures hold hashes. It shows the state from before the snapshot, as behind a source that lags,
 and becomes STALE when its row arrives. A snapshot now deletes the heartbeat at its start, so such a fact that reads the heartbeat is not VALID meanwhile.
 
-**Cost.** While any source exists, each change costs a lookup in a sorted map. A first start scans the evidence twice more. A manual correction of a mirrored record is refused.
+**Cost.** While any source exists, each change of another client costs up to two lookups in a sorted map. A first start scans the evidence twice more. A manual correction of a mirrored record is refused.
 
-**Test.** `SourceOwnershipTest`.
+**Tests.** `SourceOwnershipTest`, `StagedWritesTest.writesToAnOwnedPrefixAreRefusedFromFeatureLevelOne`.

@@ -32,7 +32,9 @@ def wait_for_lsn(get_record: Callable[[str], EvidenceRecord], source: str, lsn: 
             problem = f"no source named {source!r} has started"
         elif parse_lsn(position) < expected_lsn:
             problem = f"source {source} is at {position}, and has not reached {lsn}"
-        elif barrier.version == 0 or int(barrier.value) <= start_revision:
+        elif barrier.version == 0:
+            problem = f"source {source} has written no barrier; upgrade it if it has release 0.6.0"
+        elif int(barrier.value) <= start_revision:
             problem = f"source {source} has not caught up with PostgreSQL since the wait began"
         else:
             return max(record.version, barrier.version)

@@ -36,8 +36,10 @@ final class SourcePoller {
         problem = "no source named '" + source + "' has started";
       } else if (Long.compareUnsigned(Lsns.parseLsn(position), expectedLsn) < 0) {
         problem = "source %s is at %s, and has not reached %s".formatted(source, position, lsn);
-      } else if (barrier.getVersion() == 0
-          || Long.parseLong(barrier.getValue().toStringUtf8()) <= startRevision) {
+      } else if (barrier.getVersion() == 0) {
+        problem =
+            "source " + source + " has written no barrier; upgrade it if it has release 0.6.0";
+      } else if (Long.parseLong(barrier.getValue().toStringUtf8()) <= startRevision) {
         problem = "source " + source + " has not caught up with PostgreSQL since the wait began";
       } else {
         return Math.max(record.getVersion(), barrier.getVersion());

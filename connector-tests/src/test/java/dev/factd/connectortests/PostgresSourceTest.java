@@ -119,13 +119,22 @@ class PostgresSourceTest extends SourceFixture {
       assertThat(versions).hasSize(100_000).containsOnly(versions.getFirst());
       assertThat(client.scanEvidence(SystemKeys.STAGE_PREFIX)).isExhausted();
 
-      executeAndWait(
-          """
-          UPDATE @ SET amount = 1 WHERE id = 1; INSERT INTO @ SELECT generate_series(-250000, -1), 0;
-          DELETE FROM @ WHERE id < 0 OR id > 2
-          """);
+      defineFact("join", "@/1 @/-250000 @/3");
+      assertThat(waitForFact()).isEqualTo("0 - 0");
 
+      List<String> values =
+          collectNotices(
+              """
+              UPDATE @ SET amount = 1 WHERE id = 1; INSERT INTO @ SELECT generate_series(-250000, -1), 0;
+              DELETE FROM @ WHERE id < 0 OR id > 2
+              """,
+              "1 - -");
+
+      assertThat(values).containsOnly("1 - -");
       assertThat(readEvidence()).isEqualTo(Map.of("1", "1", "2", "0"));
+      assertThat(readVersion("@/2"))
+          .as("the version of a snapshot")
+          .isGreaterThan(versions.getFirst());
     }
   }
 
@@ -154,31 +163,17 @@ class PostgresSourceTest extends SourceFixture {
     try (var _ = startSource(tables)) {
       defineFact("join", "@/1 @/2 @/20000 @_rate/1");
       assertThat(waitForFact()).isEqualTo("0 0 - 0");
-      List<String> values = new CopyOnWriteArrayList<>();
-      client.subscribe(
-          SubscribeRequest.newBuilder()
-              .setName(name)
-              .setPrefix(name)
-              .setIncludeValues(true)
-              .build());
-      try (var _ =
-          client.consume(
-              name,
-              batch ->
-                  batch
-                      .getNoticesList()
-                      .forEach(notice -> values.add(notice.getValue().toStringUtf8())))) {
-        executeAndWait(
-            """
-            UPDATE @_rate SET amount = 1; INSERT INTO @ VALUES (-1, 1); TRUNCATE @;
-            INSERT INTO @ VALUES (-2, 1); TRUNCATE @; INSERT INTO @ SELECT generate_series(2, 20000), 1
-            """);
 
-        assertEvidence(AMOUNT_QUERY);
-        waitUntilAsserted(() -> assertThat(values).contains("- 1 1 1"));
-        assertThat(values).containsOnly("- 1 1 1");
-      }
-      client.unsubscribe(name);
+      List<String> values =
+          collectNotices(
+              """
+              UPDATE @_rate SET amount = 1; INSERT INTO @ VALUES (-1, 1); TRUNCATE @;
+              INSERT INTO @ VALUES (-2, 1); TRUNCATE @; INSERT INTO @ SELECT generate_series(2, 20000), 1
+              """,
+              "- 1 1 1");
+
+      assertEvidence(AMOUNT_QUERY);
+      assertThat(values).containsOnly("- 1 1 1");
     }
   }
 
@@ -641,5 +636,27 @@ class PostgresSourceTest extends SourceFixture {
               .setMaxHoldMs(0)
               .build());
     }
+  }
+
+  /**
+   * Runs {@code sql}, and returns the announced values of the test's fact through {@code
+   * lastValue}.
+   */
+  private List<String> collectNotices(String sql, String lastValue) throws Exception {
+    List<String> values = new CopyOnWriteArrayList<>();
+    client.subscribe(
+        SubscribeRequest.newBuilder().setName(name).setPrefix(name).setIncludeValues(true).build());
+    try (var _ =
+        client.consume(
+            name,
+            batch ->
+                batch
+                    .getNoticesList()
+                    .forEach(notice -> values.add(notice.getValue().toStringUtf8())))) {
+      executeAndWait(sql);
+      waitUntilAsserted(() -> assertThat(values).contains(lastValue));
+    }
+    client.unsubscribe(name);
+    return values;
   }
 }

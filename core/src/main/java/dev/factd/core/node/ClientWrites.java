@@ -7,6 +7,7 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.root.FlatChange;
+import dev.factd.core.root.PrefixOwnership;
 import dev.factd.core.root.WriteCaller;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.CollisionQuery;

@@ -7,6 +7,7 @@ import dev.factd.core.admission.Handlers;
 import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.node.MemoryLimits.Growth;
+import dev.factd.core.root.PrefixOwnership;
 import dev.factd.core.root.RootRecord;
 import dev.factd.core.root.StagedChangeList;
 import dev.factd.core.root.StagedWrites;

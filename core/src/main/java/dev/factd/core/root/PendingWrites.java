@@ -97,7 +97,7 @@ final class PendingWrites {
     if (write.mayBeApplied && response.getOutcome() == WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED) {
       failWrite(write, "the write has left the retry history");
     } else {
-      write.callers.forEach(caller -> caller.completeWrite(response));
+      write.callers.forEach(caller -> caller.deliverResult(response));
     }
   }
 

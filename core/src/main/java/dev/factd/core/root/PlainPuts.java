@@ -1,5 +1,7 @@
 package dev.factd.core.root;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
@@ -168,8 +170,18 @@ final class PlainPuts {
     table.prefetchRecords(prefetchGroup);
   }
 
+  private boolean hasOwner(int index) {
+    SystemRecordIndex records = table.getSystemRecords();
+    return records.hasOwner()
+        && !records
+            .listOwners(new String(changeBytes, keyOffsets[index], keyLengths[index], UTF_8))
+            .isEmpty();
+  }
+
   private boolean tryEncodeRow(int index) {
-    if (deleteOrTtlIndexes.get(index) || repeatedHashes.contains(hashes[index])) {
+    if (deleteOrTtlIndexes.get(index)
+        || repeatedHashes.contains(hashes[index])
+        || hasOwner(index)) {
       return false;
     }
     RecordTable records = table.getRows().getRecords(KeyHash.EVIDENCE);

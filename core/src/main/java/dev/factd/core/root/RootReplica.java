@@ -240,7 +240,7 @@ public final class RootReplica implements StateMachine {
     WriteResponse earlier = state.history.findResult(write.getRequest().getId());
     // Only a later revision shows that an epoch, and so each write that it has applied, is stable.
     if (earlier != null && state.table.getRevision() > state.table.getRecoveryEpoch()) {
-      caller.completeWrite(earlier);
+      caller.deliverResult(earlier);
     } else {
       pendingWrites.addWrite(write, caller);
     }

@@ -6,6 +6,7 @@ import dev.factd.protocol.Limits;
 import dev.factd.protocol.SourceKeys;
 import dev.factd.protocol.SystemKeys;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -58,6 +59,11 @@ public final class SystemRecordIndex {
   /** Any thread may call it. */
   public boolean hasOwner() {
     return !ownersByPrefix.isEmpty();
+  }
+
+  /** Returns the source of each owned prefix. Any thread may call it. */
+  Collection<String> getOwnerNames() {
+    return ownersByPrefix.values();
   }
 
   /** Returns the owned prefixes of {@code key}, each with its source. Any thread may call it. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides the outcome of each write of one root entry, in the order of the entry. */
 final class WriteApplier {
+  private final RootState state;
   private final WriteHistory history;
   private final Map<String, Integer> holdPolicies;
   private final long revision;
@@ -39,6 +40,7 @@ final class WriteApplier {
   private final WriteResponse storedResponse;
 
   WriteApplier(RootState state, long revision, RootEntry entry, EntryRows rows) {
+    this.state = state;
     history = state.history;
     holdPolicies = state.holdPolicies;
     this.revision = revision;
@@ -120,6 +122,11 @@ final class WriteApplier {
           stage == null
               ? createRefusal(WriteOutcome.WRITE_OUTCOME_INVALID_STAGE, 0)
               : checkStagedKeys(staged);
+    }
+    if (response == null
+        && state.layout.getFeatureLevel() >= PrefixOwnership.FEATURE_LEVEL
+        && PrefixOwnership.isRefused(state.table, request, staged, changes)) {
+      response = createRefusal(WriteOutcome.WRITE_OUTCOME_OWNED_PREFIX, 0);
     }
     if (response == null) {
       response = checkChanges(staged, changes);

@@ -2,6 +2,8 @@ package dev.factd.core.root;
 
 import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.RequestException;
+import dev.factd.protocol.ErrorCode;
+import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteResponse;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,6 +12,18 @@ public interface WriteCaller extends Cancellation {
   void completeWrite(WriteResponse response);
 
   void failWrite(RequestException error);
+
+  /** A refusal by a prefix's owner gets the error code that the receiving node would have given. */
+  default void deliverResult(WriteResponse response) {
+    if (response.getOutcome() == WriteOutcome.WRITE_OUTCOME_OWNED_PREFIX) {
+      failWrite(
+          new RequestException(
+              ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+              "a source owns the prefix of one of the write's keys; repeat the write for its name"));
+    } else {
+      completeWrite(response);
+    }
+  }
 
   static WriteCaller of(CompletableFuture<WriteResponse> future, Cancellation cancellation) {
     return new WriteCaller() {

@@ -16,6 +16,7 @@ import dev.factd.protocol.Stage;
 import dev.factd.protocol.StagedChanges;
 import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteId;
+import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import java.util.List;
@@ -120,6 +121,31 @@ class StagedWritesTest {
 
     assertThat(index.findGuardedPrefix("a/2")).isNull();
     assertThat(index.findGuardedPrefix("a/1/x")).isEqualTo("a/1/");
+  }
+
+  /** The receiving node has admitted these writes, because its table lacked the owner. */
+  @Test
+  void writesToAnOwnedPrefixAreRefusedFromFeatureLevelOne() {
+    applyChanges(createPut("factd/owner/a/", "erp"), createPut("factd/source/erp/state", ""));
+    Condition ownerCondition = createCondition("factd/source/erp/state", revision);
+    assertThat(applyChanges(createPut("a/1", "1")).getOutcome()).isEqualTo(WRITE_OUTCOME_APPLIED);
+    state.layout = state.layout.toBuilder().setFeatureLevel(1).build();
+
+    assertThat(
+            Stream.of(
+                applyChanges(createPut("a/1", "2")),
+                applyChanges(createDelete("a/1")),
+                applyChanges(createPut("factd/owner/a/b/", "freight")),
+                applyWrite(WriteRequest.newBuilder().setStage(uploadParts(createPut("a/1", "2"))))))
+        .map(WriteResponse::getOutcome)
+        .containsOnly(WriteOutcome.WRITE_OUTCOME_OWNED_PREFIX);
+
+    assertThat(getRow("a/1").value()).isEqualTo(copyFromUtf8("1"));
+    applyWrite(
+        WriteRequest.newBuilder().addChanges(createPut("a/1", "3")).addConditions(ownerCondition));
+    applyChanges(createPut("b/1", "3"));
+    assertThat(Stream.of("a/1", "b/1").map(key -> getRow(key).value()))
+        .containsOnly(copyFromUtf8("3"));
   }
 
   /** Cuts the encoding in the middle of a change. */
