@@ -29,6 +29,13 @@ disk, and node 2 returned. The shard continued from the log of node 2, and 10,00
 **Cost.** A demotion logs one layout. A position reply has 16 more bytes at its end, which 0.6.0 ignores, so it needs no feature level.
 A node whose replica lacks a committed entry stays unready for as long as that shard has no leader, also if a dead node is the reason.
 
-**What remains.** If every process that has heard of a commit restarts, and the old copies have the last demotion, no input shows the loss.
+**The first fix was incomplete,** as a second tester (a model) showed. With no demotion, and after the voter with the entries had restarted too, no reply named a recent commit.
+A node on an old copy was ready, and the next replacement lost 204 definitions. A replica that waits for a silent voter is now exempt only if another voter has replied, and none with a
+newer log. That also keeps a node unready that merely lagged when its shard stopped. After a power cycle under load, from which one node does not return, that can be most nodes, until `factd node trust-disks`.
+
+**What remains.**
+
+- If every process that has heard of a commit restarts, and the old copies have the last demotion, no input shows the loss.
+- An old copy is ready if only the dead voter has newer entries. Its input equals that of a current disk, and refusing it would take every node that restarts just after a failure out of service.
 
 **Tests.** `DiskReplacementTest`, with empty and old disks, with a subscriber, beside a dead node and beside a hung disk.

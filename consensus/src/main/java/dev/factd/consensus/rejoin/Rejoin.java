@@ -411,7 +411,19 @@ public final class Rejoin {
     if (isForced()) {
       return new PeerWait(listAwaitedParticipants(), Set.of());
     }
-    return new PeerWait(round.listSilentNodes(findRoundWait().nodeIds()), Set.of());
+    return matchesRunningVoters(state)
+        ? new PeerWait(round.listSilentNodes(findRoundWait().nodeIds()), Set.of())
+        : PeerWait.NONE;
+  }
+
+  /**
+   * This disk may be an old copy, and a restarted voter no longer knows which of its entries are
+   * committed. So another voter must have replied, and none with a newer log.
+   */
+  private boolean matchesRunningVoters(ReplicaState state) {
+    Set<Integer> voters = newestState.membership().listAllVoters();
+    return state.lastEntry().isAtLeast(newestState.lastEntry())
+        && (voters.equals(Set.of(nodeId)) || voters.stream().anyMatch(round::hasNonEmptyReply));
   }
 
   private Wait findRoundWait() {

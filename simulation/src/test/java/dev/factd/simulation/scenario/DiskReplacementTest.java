@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.Topology;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.RaftSettings;
 import dev.factd.simulation.consensus.Replica;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -117,6 +119,44 @@ class DiskReplacementTest {
     NODE_IDS.forEach(context.cluster::crashNode);
     NODE_IDS.forEach(id -> context.cluster.startWithRecoveryFlag(id, Set.copyOf(NODE_IDS)));
     NODE_IDS.forEach(context::waitUntilReady);
+  }
+
+  /**
+   * No replica is demoted, and the one that has the definition has forgotten that it is committed.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskIsNotReadyUntilItMatchesAnotherVoter(boolean isCurrentVoterRunning) {
+    try (TestCluster context = TestCluster.startReadyNodes(1, 9, 9)) {
+      Topology topology = context.getStatus(0).getTopology();
+      int shard =
+          IntStream.range(0, 9)
+              .filter(
+                  index ->
+                      Collections.disjoint(
+                          topology.getShards(index).getReplicasList(),
+                          topology.getRootVotersList()))
+              .findFirst()
+              .orElseThrow();
+      List<Integer> replicas = topology.getShards(shard).getReplicasList();
+      Disk oldDisk = createDisk(context, replicas.get(1), true);
+      context.cluster.crashNode(replicas.get(2));
+      context.defineFact(context.findKey("fact/", shard));
+      context.cluster.crashNode(replicas.get(0));
+      context.restartWithDisk(replicas.get(1), oldDisk);
+      if (isCurrentVoterRunning) {
+        context.cluster.startNode(replicas.get(0));
+      }
+
+      context.runFor(30_000);
+
+      assertThat(context.getStatus(replicas.get(1)).getIsReady()).isFalse();
+      if (isCurrentVoterRunning) {
+        context.waitUntilReady(replicas.get(0));
+      }
+      replicas.forEach(context.cluster::startNode);
+      replicas.forEach(context::waitUntilReady);
+    }
   }
 
   private static TestCluster startCluster() {
