@@ -138,6 +138,7 @@ To understand the design, start with [sharding](sharding.md), [staleness detecti
 | [The benchmark](benchmark.md) | How does it check every answer without distorting the times? |
 | [The virtual benchmark](virtual-benchmark.md) | How is a scheduling change measured without noise? |
 | [The baseline](baseline.md), [performance history](performance-history.md) | How fast were earlier versions? |
+| [Time breakdown](time-breakdown.md) | Where does a storm's time go on 24 servers, and why are the last servers last? |
 | [Isolated gains](isolated-gains.md) | What did changes that landed together gain alone? |
 | [The bottleneck at each size](scale.md) | What stopped larger clusters? |
 | Scale runs [up to 0.3.0](scale-runs.md), and [with live writes](scale-live.md) | What was measured on separate machines? |

@@ -12,6 +12,9 @@
 | The allocated size in place of the live size | Rejected. A compaction lowers it without a log entry, and a snapshot needs a new index. |
 | Only the snapshot, without admission | Rejected. A crash before it is written would leave the same state. |
 
-**Cost.** One snapshot of the parent after each split, and of each group after a bulk delete. A delete frees memory for new data only after that snapshot. A node of 0.6.0 that is in this state needs more memory for one start.
+The first version also counted the root's excess on the heap. The deleted parts of a refused stage then blocked the next stage, which `StageAdmissionTest` showed. That excess now only causes the snapshot,
+so facts with values above 8 KiB can take its memory until the snapshot is written.
+
+**Cost.** One snapshot of the parent after each split, and of each group after a bulk delete or a staged write of over a sixteenth of the evidence. A delete frees memory for new data only after that snapshot. A node of 0.6.0 that is in this state needs more memory for one start.
 
 **Tests.** `ShrunkStateTest`, `ReplayMemoryTest`.

@@ -51,7 +51,9 @@ final class MemoryReporter {
   void tick() {
     compactingIntervalCount = Math.max(0, compactingIntervalCount - 1);
     boolean isTight = reports.isShortOffHeap(member.getConfig().nodeId());
-    replayExcess = member.root.getReplayMemory().sampleExcess();
+    // The root's excess on the heap is mostly the parts of a stage, which the next stage replaces.
+    replayExcess =
+        MemorySize.ofOffHeap(member.root.getReplayMemory().sampleExcess().offHeapBytes());
     for (ShardReplica replica : member.shards.getReplicas()) {
       replayExcess = replayExcess.plus(replica.getReplayMemory().sampleExcess());
       if (replica.compact(COMPACTION_STEP_SIZE, isTight)) {
