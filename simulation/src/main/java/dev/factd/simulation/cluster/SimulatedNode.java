@@ -24,6 +24,7 @@ import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.SimulatedProcess;
 import dev.factd.simulation.runtime.TimingModel;
+import dev.factd.transport.Lane;
 import dev.factd.transport.incarnation.IncarnationTable;
 import java.util.List;
 import java.util.Locale;
@@ -174,6 +175,10 @@ public final class SimulatedNode implements Environment, NodeProbe {
     }
     // The transport also reaches a node that has connected to this one.
     if (!peerIds.contains(receiverId) && !cluster.getNode(receiverId).peerIds.contains(nodeId)) {
+      return;
+    }
+    if (message.hasSync()
+        && cluster.getNetwork().isLaneDisconnected(nodeId, receiverId, Lane.BARRIER)) {
       return;
     }
     cluster.getScheduler().getTiming().recordPeerMessage(nodeId, receiverId, message);

@@ -5,6 +5,7 @@ import dev.factd.consensus.raft.RaftMessage;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.replica.ReplicaNetwork;
+import dev.factd.transport.Lane;
 import dev.factd.transport.incarnation.IncarnationTable;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -66,7 +67,9 @@ final class SimulatedLinks implements ReplicaNetwork {
   /** Returns the delay after which the message leaves. */
   long sendBulk(int nodeId, long byteCount, Consumer<Replica> handler) {
     long delayNanos = bandwidth.reserveBytes(nodeId, byteCount);
-    consensus.scheduler.schedule(delayNanos, () -> sendNow(nodeId, handler));
+    if (!consensus.network.isLaneDisconnected(ownId, nodeId, Lane.BULK)) {
+      consensus.scheduler.schedule(delayNanos, () -> sendNow(nodeId, handler));
+    }
     return delayNanos;
   }
 

@@ -4,6 +4,7 @@ import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
 import dev.factd.core.api.EventLoop;
+import dev.factd.transport.Lane;
 import dev.factd.transport.incarnation.Announcement;
 import dev.factd.transport.incarnation.IncarnationTable;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ public final class Network {
   private final Scheduler scheduler;
   private final List<Runnable> heldMessages = new ArrayList<>();
   private final Map<Integer, Long> sendDelaysNanos = new HashMap<>();
+  private final Map<Integer, Lane> disconnectedLanesByNode = new HashMap<>();
   private Quality quality = Quality.RELIABLE;
   private Filter dropFilter = Filter.NONE;
   private Filter holdFilter = Filter.NONE;
@@ -69,6 +71,16 @@ public final class Network {
   public void dropMessages(Filter filter) {
     dropFilter = filter;
     dropFilterTimeNanos = scheduler.getTimeNanos();
+  }
+
+  /** Loses all later Raft entries ({@code BULK}) or barriers ({@code BARRIER}) of a node. */
+  public void disconnectLane(int nodeId, Lane lane) {
+    disconnectedLanesByNode.put(nodeId, lane);
+  }
+
+  public boolean isLaneDisconnected(int senderId, int receiverId, Lane lane) {
+    return disconnectedLanesByNode.get(senderId) == lane
+        || disconnectedLanesByNode.get(receiverId) == lane;
   }
 
   /** Holds matching messages until {@link #releaseMessages}. Replaces the previous filter. */

@@ -145,7 +145,7 @@ class DegradedNodeTest {
   }
 
   /** Starts three nodes that transfer leaderships. Node 0 leads the root group. */
-  private static TestCluster startCluster(long seed) {
+  static TestCluster startCluster(long seed) {
     return startCluster(seed, 0);
   }
 

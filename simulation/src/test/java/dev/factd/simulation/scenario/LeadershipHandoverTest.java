@@ -37,7 +37,7 @@ class LeadershipHandoverTest {
     }
   }
 
-  private static void stopNodes(TestCluster context, long timeoutNanos, Integer... nodeIds) {
+  static void stopNodes(TestCluster context, long timeoutNanos, Integer... nodeIds) {
     CompletableFuture<?> handover =
         CompletableFuture.allOf(
             Stream.of(nodeIds)

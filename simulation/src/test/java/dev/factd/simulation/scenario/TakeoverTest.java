@@ -25,8 +25,7 @@ class TakeoverTest {
   private static final int NODE_COUNT = 9;
 
   /** A cluster in which {@code partnerId} is down, and has been demoted in {@code shard}. */
-  private record Fixture(
-      TestCluster context, int shard, int partnerId, int failedId, int survivorId)
+  record Fixture(TestCluster context, int shard, int partnerId, int failedId, int survivorId)
       implements AutoCloseable {
     static Fixture start(long seed) {
       TestCluster context = TestCluster.startReadyNodes(seed, NODE_COUNT, 3);

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 
 /** The steps that the tests of this package share. */
 public final class Backups {
@@ -71,6 +72,16 @@ public final class Backups {
             .setNodeCount(nodeCount)
             .setBasePort(basePort)
             .addServerArguments("--cluster-id", result.get("cluster_id").asText()));
+  }
+
+  /** Writes about {@code byteCount} bytes of values that do not compress. */
+  public static void putRandomEvidence(FactdClient client, int byteCount) {
+    Random random = new Random(1);
+    byte[] value = new byte[512 << 10];
+    for (int index = 0; index < byteCount / value.length; index++) {
+      random.nextBytes(value);
+      client.put("random/" + index, ByteString.copyFrom(value));
+    }
   }
 
   static void defineFacts(FactdClient client, List<String> keys, String function) {

@@ -1,0 +1,82 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+import static dev.factd.simulation.scenario.TestCluster.matchNode;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.consensus.Takeover;
+import dev.factd.core.placement.TakeoverPlanner;
+import dev.factd.protocol.DefineRequest;
+import dev.factd.simulation.runtime.Network;
+import dev.factd.simulation.scenario.TakeoverTest.Fixture;
+import dev.factd.testsupport.OpenBugException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Shards that stay down although two of their three replicas are healthy. */
+class BlockedTakeoverTest {
+  @Test
+  @ExpectedToFail(
+      value = "the voter answers heartbeats, so the survivor stays the leader and makes no offer",
+      withExceptions = OpenBugException.class)
+  void survivorTakesOverFromAVoterWhoseDiskHangs() {
+    Fixture fixture = startFixture();
+
+    fixture.context().cluster.getNode(fixture.failedId()).getDrive().startHang();
+    fixture.context().cluster.startNode(fixture.partnerId());
+
+    assertShardAcceptsDefinition(fixture);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the survivor's term has reached that of the pending grant, which is never replaced",
+      withExceptions = OpenBugException.class)
+  void survivorTakesOverAfterAnElectionHasUsedTheTermOfItsGrant() {
+    Fixture fixture = startFixture();
+    TestCluster context = fixture.context();
+    Network.Filter failedVoter = matchNode(fixture.failedId());
+    context.network.dropMessages(failedVoter);
+    context.waitUntil(() -> fixture.getSurvivor().findTakeoverOffer() != null);
+    // The root leader gets the survivor's offer, but the survivor does not get the grant.
+    context.network.dropMessages(
+        (senderId, receiverId, channel) ->
+            failedVoter.matches(senderId, receiverId, channel)
+                || receiverId == fixture.survivorId());
+    context.cluster.startNode(fixture.partnerId());
+    context.waitUntil(() -> getTakeover(fixture).isPending());
+
+    // The survivor campaigns, as after a pre-vote from the failed voter.
+    fixture.getSurvivor().startElection();
+    context.runFor(100);
+    context.cluster.crashNode(fixture.failedId());
+    context.healNetwork();
+
+    assertShardAcceptsDefinition(fixture);
+  }
+
+  private static Fixture startFixture() {
+    Fixture fixture = Fixture.start(1);
+    fixture.context().electLeader(fixture.getGroupId(), fixture.survivorId());
+    fixture.defineFact("before/");
+    return fixture;
+  }
+
+  private static Takeover getTakeover(Fixture fixture) {
+    return TakeoverPlanner.getTakeover(
+        fixture.getConsensus().getSavedLayout(fixture.partnerId()), fixture.shard());
+  }
+
+  private static void assertShardAcceptsDefinition(Fixture fixture) {
+    TestCluster context = fixture.context();
+    DefineRequest request =
+        context.createDefineRequest(List.of(context.findKey("after/", fixture.shard())));
+    CompletableFuture<Object> response = new CompletableFuture<>();
+    context.transport.retryCall(api -> api.define(request), response::complete);
+    context.scheduler.runUntil(response::isDone, 45 * SECOND);
+    assertBugIsFixed(() -> assertThat(response).isCompleted());
+  }
+}

@@ -1,0 +1,106 @@
+package dev.factd.simulation.scenario;
+
+import static dev.factd.simulation.runtime.Scheduler.SECOND;
+import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.simulation.scenario.TestCluster.matchNode;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.protocol.FactStatus;
+import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.WriteRequest;
+import dev.factd.simulation.client.Writer;
+import dev.factd.simulation.cluster.SimulatedNode;
+import dev.factd.testsupport.OpenBugException;
+import dev.factd.transport.Lane;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One function of a node fails, while the node still answers heartbeats. */
+class PartialFailureTest {
+  @Test
+  @ExpectedToFail(
+      value = "heartbeats use the control lane, so no follower campaigns",
+      withExceptions = OpenBugException.class)
+  void writesResumeAfterTheRootLeaderHasLostItsBulkLane() {
+    TestCluster context = startCluster();
+
+    context.network.disconnectLane(0, Lane.BULK);
+
+    assertWriteSucceedsWithin(context, 30 * SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a failing barrier is no reason for a handover or a demotion",
+      withExceptions = OpenBugException.class)
+  void repairsResumeAfterAShardLeaderHasLostItsBarrierLane() {
+    TestCluster context = startCluster();
+    context.electLeader(ROOT_GROUP, 1);
+    context.electLeader(SHARD_GROUP, 0);
+    context.defineQuote();
+    context.startWorker();
+    context.waitUntilValid("quote");
+
+    context.network.disconnectLane(0, Lane.BARRIER);
+    context.waitFor(context.getApi(1).write(context.createWrite(Writer.createPut("rate", 2))));
+    context.runFor(45_000);
+
+    FactStatus status = context.lookupFact(1, "quote").getStatus();
+    assertBugIsFixed(() -> assertThat(status).isEqualTo(FactStatus.FACT_STATUS_VALID));
+  }
+
+  /** The long task stands for a write of notices to {@code scratch/}, which that loop does. */
+  @Test
+  @ExpectedToFail(
+      value = "the status waits for every shard loop",
+      withExceptions = OpenBugException.class)
+  void statusNamesAHungDiskThatBlocksAShardLoop() {
+    TestCluster context = startCluster();
+    SimulatedNode node = context.cluster.getNode(2);
+    node.reportDiskStall();
+    node.getShardLoop(0).setTaskDuration(600 * SECOND);
+    context.runFor(15_000);
+
+    CompletableFuture<NodeStatus> status = context.getApi(2).getStatus();
+    context.runFor(2_000);
+
+    assertBugIsFixed(
+        () -> assertThat(status).isCompletedWithValueMatching(NodeStatus::getIsDiskStalled));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the joint configuration of the demotion needs the node that has just failed",
+      withExceptions = OpenBugException.class)
+  void writesResumeWhenANodeReturnsWhoseDemotionBeganJustAfterASecondFailure() {
+    TestCluster context = startCluster();
+    context.network.dropMessages(matchNode(1));
+    context.runFor(6_500);
+    context.cluster.crashNode(2);
+    context.runFor(5_000);
+
+    context.healNetwork();
+
+    assertWriteSucceedsWithin(context, 30 * SECOND);
+  }
+
+  /** Node 0 leads the root group. */
+  private static TestCluster startCluster() {
+    TestCluster context = DegradedNodeTest.startCluster(1);
+    List.of(0, 1, 2).forEach(context::waitUntilReady);
+    context.putEvidence("rate", 0);
+    return context;
+  }
+
+  private static void assertWriteSucceedsWithin(TestCluster context, long timeoutNanos) {
+    WriteRequest write = context.createWrite(Writer.createPut("rate", 1));
+    CompletableFuture<Object> response = new CompletableFuture<>();
+    context.transport.retryCall(_ -> context.getApi(1).write(write), response::complete);
+    context.scheduler.runUntil(response::isDone, timeoutNanos);
+    assertBugIsFixed(() -> assertThat(response).isCompleted());
+  }
+}

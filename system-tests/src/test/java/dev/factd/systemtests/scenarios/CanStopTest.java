@@ -1,0 +1,103 @@
+package dev.factd.systemtests.scenarios;
+
+import static dev.factd.systemtests.cli.CommandResult.runFactd;
+import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.factd.launcher.LocalNode;
+import dev.factd.testsupport.OpenBugException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** {@code factd node can-stop} approves stops after which a group has no majority. */
+@Execution(ExecutionMode.CONCURRENT)
+class CanStopTest {
+  /** On a busy host, the command also refuses because a node is briefly not ready. */
+  private static final int ATTEMPT_COUNT = 30;
+
+  @Test
+  @ExpectedToFail(
+      value = "the status has no information about relayed links",
+      withExceptions = OpenBugException.class)
+  void onlyNodeThatConnectsTheOtherTwoIsRefused(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
+      LocalNode node = cluster.getProcesses().getNode(1);
+      node.setUnreachablePeers(List.of(2));
+      cluster.getProcesses().getNode(2).setUnreachablePeers(List.of(1));
+      // A node probes only the routes that it uses.
+      waitUntil(
+          "node 1 uses the relay",
+          () -> Files.readString(node.getLogFile()).contains("relaying through node 0"));
+
+      boolean isApproved = isEverApproved(cluster, "0");
+
+      assertBugIsFixed(() -> assertThat(isApproved).as("approval of node 0").isFalse());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the command only reads the status, and reserves nothing",
+      withExceptions = OpenBugException.class)
+  void twoCallersDoNotBothGetApprovalToStopOneOfThreeNodes(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
+      assertThat(isEverApproved(cluster, "0")).isTrue();
+
+      boolean isApproved = isEverApproved(cluster, "1");
+
+      assertBugIsFixed(() -> assertThat(isApproved).as("approval of node 1").isFalse());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the topology lists only routed shards",
+      withExceptions = OpenBugException.class)
+  void majorityOfTheNewShardOfASplitIsRefused(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 5, "--shards=1")) {
+      assertThat(cluster.getClient().getTopology().getShards(0).getReplicasList())
+          .containsExactlyInAnyOrder(0, 1, 2);
+      List<LocalNode> newHosts = cluster.getProcesses().getNodes().subList(3, 5);
+      for (LocalNode node : newHosts) {
+        blockOpenOfSecondShard(node);
+      }
+      cluster.getClient().splitShards(2);
+      for (LocalNode node : newHosts) {
+        waitUntil(
+            "node " + node.getId() + " hosts the new shard",
+            () -> node.fetchStatus().filter(status -> status.getShardsCount() > 0).isPresent());
+      }
+
+      boolean isApproved = isEverApproved(cluster, "3,4");
+
+      assertBugIsFixed(() -> assertThat(isApproved).as("approval of nodes 3 and 4").isFalse());
+    }
+  }
+
+  /** The open of a FIFO blocks, so the split stays pending as during a long copy. */
+  private static void blockOpenOfSecondShard(LocalNode node) throws Exception {
+    Path termFile =
+        Files.createDirectories(node.getDataDirectory().resolve("groups/2")).resolve("term");
+    assertThat(new ProcessBuilder("mkfifo", termFile.toString()).start().waitFor()).isZero();
+  }
+
+  private static boolean isEverApproved(TestCluster cluster, String nodeIds)
+      throws InterruptedException {
+    String endpoints = String.join(",", cluster.getProcesses().getEndpoints());
+    for (int count = 0; count < ATTEMPT_COUNT; count++) {
+      if (runFactd("node", "can-stop", nodeIds, "--endpoints", endpoints).exitStatus() == 0) {
+        return true;
+      }
+      Thread.sleep(1_000);
+    }
+    return false;
+  }
+}
