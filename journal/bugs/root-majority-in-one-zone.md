@@ -13,8 +13,10 @@ balance could turn a, a, b into a, b, b, after which the cluster could lose neit
 - The count rises only if the five voters have no critical domain that the present three lack.
 - It falls to three if three ready voters have fewer critical domains than the best five. That also corrects a stored layout, and covers removed and dead nodes.
 - Among groups with equal collisions, one costs more if its critical domain is critical for no shard yet. So no move for balance creates one, and a root vote that a restart has moved returns.
+- A silent voter is replaced only by a node that adds no critical domain, until it is dead. The first fix lacked this rule, on the argument that the group could not lose that zone
+  anyway while the voter was down. A second tester (a model) showed the difference: the zone then acknowledged writes alone, and its loss lost them.
 
-**Cost.** Such a cluster outlasts one failed root voter, and not two. With two zones, where one has the majority of every shard, nodes that join the
+**Cost.** After the loss of one of three zones, the root group has four voters for ten minutes, and not five. A cluster that keeps three voters outlasts one failed root voter, and not two. With two zones, where one has the majority of every shard, nodes that join the
 other share only the third replicas.
 
 **What remains.**
@@ -24,4 +26,4 @@ other share only the third replicas.
 - A raise from one replica to three places them on the nodes that exist.
 - A root leader of 0.6.0 raises the count again, until the upgrade has reached it.
 
-**Tests.** `FailureDomainTest`. `LayoutPlannerTest` and the simulation's convergence check demanded five voters for any five nodes, and now compute the count from the labels.
+**Tests.** `FailureDomainTest` and `LayoutPlannerTest.replacementOfASilentVoterGivesNoZoneAMajority`. `LayoutPlannerTest` and the simulation's convergence check demanded five voters for any five nodes, and now compute the count from the labels.

@@ -70,7 +70,19 @@ final class VoterPlanner {
             .filter(id -> pool.isLeaving(id) && !(pool.isReady(id) && pool.isEvicted(nodeId)))
             .count();
     return pool.isLeaving(nodeId)
-        || (pool.isSilent(nodeId) && pool.listDestinations(voters).size() > reservedCount);
+        || (pool.isSilent(nodeId) && countSuccessors(nodeId, voters, pool) > reservedCount);
+  }
+
+  /**
+   * Until a voter is dead, its vote gives no zone or machine a majority. That domain would
+   * acknowledge writes alone, and its loss would lose them.
+   */
+  private static long countSuccessors(int nodeId, List<Integer> voters, NodePool pool) {
+    Set<NodePool.Domain> criticalDomains = pool.findCriticalDomains(voters);
+    return pool.listDestinations(voters).stream()
+        .map(id -> pool.findCriticalDomains(Layouts.replace(voters, nodeId, id)))
+        .filter(domains -> pool.isEvicted(nodeId) || criticalDomains.containsAll(domains))
+        .count();
   }
 
   private static Optional<Integer> findAddition(ClusterLayout layout, NodePool pool) {

@@ -133,16 +133,34 @@ class LayoutPlannerTest {
       layout = addNode(layout, createNode(id, "z" + id / 3, ""));
     }
     NodeHealth silent = NodeHealth.UNREACHABLE;
+    NodeHealth dead = NodeHealth.DEAD;
 
-    ClusterLayout reduced =
+    ClusterLayout waiting =
         planUntilStable(planUntilStable(layout, Map.of()), Map.of(0, silent, 1, silent, 2, silent));
+    ClusterLayout reduced = planUntilStable(waiting, Map.of(0, dead, 1, dead, 2, dead));
 
+    assertThat(waiting.getVotersList().stream().map(id -> id / 3))
+        .containsExactlyInAnyOrder(0, 1, 1, 2, 2);
     assertThat(reduced.getVotersList()).hasSize(5).doesNotContain(0, 1, 2);
     assertThat(
             planUntilStable(reduced, Map.of()).getVotersList().stream()
                 .collect(Collectors.groupingBy(id -> id / 3, Collectors.counting()))
                 .values())
         .containsExactlyInAnyOrder(1L, 2L, 2L);
+  }
+
+  @Test
+  void replacementOfASilentVoterGivesNoZoneAMajority() {
+    for (String zones : List.of("abca", "abcaba")) {
+      ClusterLayout layout = createLayout(zones.length(), 1);
+      for (int id = 0; id < zones.length(); id++) {
+        layout = addNode(layout, createNode(id, zones.substring(id, id + 1), ""));
+      }
+      layout = planUntilStable(layout, Map.of());
+
+      assertThat(planUntilStable(layout, Map.of(1, NodeHealth.UNREACHABLE)).getVotersList())
+          .isEqualTo(layout.getVotersList());
+    }
   }
 
   @Test
