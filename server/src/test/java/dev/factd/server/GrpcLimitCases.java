@@ -105,6 +105,7 @@ final class GrpcLimitCases {
     selectMethod("StreamWrites", WriteRequests.getDescriptor());
     addWriteCases(write -> WriteRequests.newBuilder().addRequests(write));
     addLegal(() -> createWrites(MAX_ELEMENT_COUNT, createPuts(1, 1)));
+    addLegal(() -> createWrites(50_000, createPuts(1, 1)));
     addLegal(() -> createWrites(8, createPuts(7, MAX_VALUE_BYTES)));
     addIllegal("requests", () -> createWrites(MAX_ELEMENT_COUNT + 1, createPuts(1, 1)));
     addReadCases();
@@ -213,6 +214,9 @@ final class GrpcLimitCases {
     selectMethod("Work", WorkRequest.getDescriptor());
     addLegal(() -> createHello(MAX_BATCH_COUNT, BATCH_ELEMENT_BYTES));
     addLegal(() -> createHello(1, 1).addResults(createResults(MAX_ELEMENT_COUNT, 1)));
+    addLegal(() -> createHello(1, 1).addResults(createResults(15, MAX_VALUE_BYTES)));
+    addLegal(() -> createHello(1, 1).addResults(createResults(31, MAX_VALUE_BYTES - (32 << 10))));
+    addLegal(() -> createHello(1, 1).addResults(createResults(60_000, 1)));
     addLegal(() -> createHello(1, 1).addResults(createResults(31, MAX_VALUE_BYTES)));
     addLegal(() -> createHello(1, 1).addResults(createResults(63, MAX_VALUE_BYTES)));
     addLegal(
@@ -357,7 +361,7 @@ final class GrpcLimitCases {
         .addAllKeys(createInputs(keyCount, keyLength));
   }
 
-  private static WorkRequest.Builder createHello(int functionCount, int nameLength) {
+  static WorkRequest.Builder createHello(int functionCount, int nameLength) {
     WorkerHello.Builder hello = WorkerHello.newBuilder();
     for (String name : createKeys(functionCount, nameLength)) {
       hello.addFunctions(FunctionOffer.newBuilder().setFunction(name).setVersion(1));

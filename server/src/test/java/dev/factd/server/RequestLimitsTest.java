@@ -11,6 +11,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.UnknownFieldSet;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
@@ -209,12 +210,36 @@ final class RequestLimitsTest {
             "1 ERROR_CODE_OVERLOADED", "2 ERROR_CODE_INVALID_ARGUMENT", "1 ERROR_CODE_UNSPECIFIED");
   }
 
+  @Test
+  @Order(5)
+  void offersOfConnectedWorkersAreBounded() {
+    List<ByteString> requests =
+        List.of(
+            GrpcLimitCases.createHello(4096, Limits.MAX_KEY_BYTES).build().toByteString(),
+            WorkRequest.newBuilder().setIsProbe(true).build().toByteString());
+    List<RawClient.Call> streams = new ArrayList<>();
+
+    do {
+      RawClient.Call stream =
+          client.startCall("factd.v1.Factd/Work", CallOptions.DEFAULT, requests);
+      streams.add(stream);
+      TestCluster.createWait()
+          .until(() -> stream.status().isDone() || !stream.responses().isEmpty());
+    } while (streams.size() < 8 && streams.stream().noneMatch(stream -> stream.status().isDone()));
+    streams.forEach(stream -> stream.call().halfClose());
+
+    assertThat(streams)
+        .map(stream -> stream.status().join().toString())
+        .anyMatch(status -> status.contains("the functions of the connected workers"));
+  }
+
   static Stream<GrpcLimitCases.Case> listLegalGrpcCases() {
     return GRPC_CASES.cases.stream().filter(GrpcLimitCases.Case::isLegal);
   }
 
   @ParameterizedTest
   @MethodSource("listLegalGrpcCases")
+  @Order(4)
   void largestGrpcRequestIsServedOrOverloaded(GrpcLimitCases.Case testCase) throws Exception {
     ByteString request = testCase.request().get().build().toByteString();
 
@@ -230,8 +255,10 @@ final class RequestLimitsTest {
     return HTTP_CASES.cases.stream().filter(testCase -> testCase.expectedText().isEmpty());
   }
 
+  /** It runs before the workers offer thousands of functions, each of which has metrics. */
   @ParameterizedTest
   @MethodSource("listLegalHttpCases")
+  @Order(3)
   void largestHttpRequestIsServedOrOverloaded(HttpLimitCases.Case testCase) throws Exception {
     String body = testCase.body().get();
 

@@ -27,6 +27,10 @@ public final class HeapBudgets {
   private static final int REQUEST_DIVISOR = 8;
   private static final long MIN_REQUEST_BYTES = 32 << 20;
   private static final long MAX_REQUEST_BYTES = 256 << 20;
+  private static final int OFFER_DIVISOR = 12;
+  // An offer also has three small objects in each shard that the node leads.
+  private static final int OFFER_BYTES = 256;
+  private static final int OFFER_BYTES_PER_SHARD = 64;
   private static final int HINT_DIVISOR = 16;
   private static final int LEASE_DIVISOR = 8;
   private static final int CACHE_DIVISOR = 8;
@@ -63,6 +67,16 @@ public final class HeapBudgets {
 
   public static long computeMaxRequestBytes(long heapBytes) {
     return Math.clamp(heapBytes / REQUEST_DIVISOR, MIN_REQUEST_BYTES, MAX_REQUEST_BYTES);
+  }
+
+  /** Returns the bytes that the offers of a node's workers may take. */
+  public long getMaxOfferBytes() {
+    return heapBytes / OFFER_DIVISOR;
+  }
+
+  /** Returns the bytes that a worker's offer of one function takes, beside its name. */
+  public long estimateOfferBytes() {
+    return OFFER_BYTES + (long) OFFER_BYTES_PER_SHARD * replicaCount;
   }
 
   /** Returns the bytes that one shard's leader may use for the predicted inputs of its repairs. */

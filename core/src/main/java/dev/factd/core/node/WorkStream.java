@@ -78,7 +78,7 @@ final class WorkStream implements Session<WorkRequest> {
         "a function version must be between 1 and " + Integer.MAX_VALUE);
     WorkerSession worker = new WorkerSession(hello, sink, loop.getNanoTime());
     session = worker;
-    shards.getWorkerSessions().addSession(worker);
+    shards.getWorkerSessions().addSession(worker, budgets);
     shards.runOnLeaders(leader -> leader.getRepairs().addWorker(worker));
     return worker;
   }

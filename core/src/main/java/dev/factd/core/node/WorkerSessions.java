@@ -3,6 +3,7 @@ package dev.factd.core.node;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.protocol.ErrorCode;
@@ -21,11 +22,16 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * which every shard leader keeps state. Thread-safe.
  */
 final class WorkerSessions {
+  /** A worker with up to this many functions costs about as much as its stream. */
+  private static final int MAX_EXEMPT_OFFER_COUNT = 64;
+
   private final Collection<WorkerSession> sessions = new CopyOnWriteArrayList<>();
 
   // Has each name once for each session that offers it.
   private final Multiset<String> functionNames = HashMultiset.create();
   private final CrashBackoff crashBackoff = new CrashBackoff();
+  private long offerCount;
+  private long helloBytes;
 
   CrashBackoff getCrashBackoff() {
     return crashBackoff;
@@ -36,7 +42,18 @@ final class WorkerSessions {
   }
 
   /** Throws OVERLOADED if the sessions would together offer too many functions. */
-  synchronized void addSession(WorkerSession session) {
+  synchronized void addSession(WorkerSession session, HeapBudgets budgets) {
+    int addedCount = session.hello.getFunctionsCount();
+    long byteCount =
+        helloBytes
+            + session.hello.getSerializedSize()
+            + (offerCount + addedCount) * budgets.estimateOfferBytes();
+    if (addedCount > MAX_EXEMPT_OFFER_COUNT && byteCount > budgets.getMaxOfferBytes()) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_OVERLOADED,
+          "the functions of the connected workers would take %s bytes, but the node's heap allows %s"
+              .formatted(byteCount, budgets.getMaxOfferBytes()));
+    }
     List<String> names = listFunctionNames(session);
     long totalCount =
         functionNames.elementSet().size()
@@ -52,6 +69,8 @@ final class WorkerSessions {
     }
     functionNames.addAll(names);
     sessions.add(session);
+    offerCount += addedCount;
+    helloBytes += session.hello.getSerializedSize();
     markReplacedSessions(session.hello.getWorkerId());
   }
 
@@ -59,6 +78,8 @@ final class WorkerSessions {
   synchronized boolean removeSession(WorkerSession session) {
     boolean isRemoved = sessions.remove(session);
     if (isRemoved) {
+      offerCount -= session.hello.getFunctionsCount();
+      helloBytes -= session.hello.getSerializedSize();
       listFunctionNames(session).forEach(functionNames::remove);
       markReplacedSessions(session.hello.getWorkerId());
     }

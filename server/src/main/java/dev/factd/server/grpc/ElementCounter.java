@@ -24,9 +24,16 @@ final class ElementCounter {
   private static final Set<String> STREAM_FIELD_NAMES =
       Set.of("requests", "results", "reads", "starts", "acknowledgements");
 
+  /** Such an element also becomes a task and a response. */
+  private static final int STREAM_ELEMENT_BYTES = 512;
+
+  /** In a small heap, ZGC gives a longer array a page of its own, of about twice its size. */
+  private static final int MAX_UNPADDED_BYTES = 1000 << 10;
+
   // By field number. The second has null for a field that is no message.
   private final @Nullable FieldDescriptor[] fields;
   private final @Nullable ElementCounter[] nestedCounters;
+  private final int[] elementBytes;
   private final boolean hasRepeatedField;
 
   /** Requires that {@code type} does not contain itself. */
@@ -44,7 +51,17 @@ final class ElementCounter {
                         ? new ElementCounter(field.getMessageType())
                         : null)
             .toArray(ElementCounter[]::new);
+    elementBytes = Arrays.stream(fields).mapToInt(ElementCounter::getElementBytes).toArray();
     hasRepeatedField = type.getFields().stream().anyMatch(FieldDescriptor::isRepeated);
+  }
+
+  private static int getElementBytes(@Nullable FieldDescriptor field) {
+    if (field == null || field.getType() != FieldDescriptor.Type.MESSAGE) {
+      return DecodedSizes.STRING_ELEMENT_BYTES;
+    }
+    return STREAM_FIELD_NAMES.contains(field.getName())
+        ? STREAM_ELEMENT_BYTES
+        : DecodedSizes.MESSAGE_ELEMENT_BYTES;
   }
 
   /**
@@ -68,13 +85,16 @@ final class ElementCounter {
         if (++counts[number] > Limits.MAX_ELEMENT_COUNT) {
           throw createCountError(field.getName());
         }
-        byteCount +=
-            nested != null ? DecodedSizes.MESSAGE_ELEMENT_BYTES : DecodedSizes.STRING_ELEMENT_BYTES;
+        byteCount += elementBytes[number];
       }
       if (nested != null) {
         int outerLimit = input.pushLimit(input.readRawVarint32());
         byteCount += nested.estimateElementBytes(input);
         input.popLimit(outerLimit);
+      } else if (field != null && isDelimited) {
+        int length = input.readRawVarint32();
+        input.skipRawBytes(length);
+        byteCount += length > MAX_UNPADDED_BYTES ? length : 0;
       } else {
         skipField(input, tag);
       }
@@ -104,7 +124,7 @@ final class ElementCounter {
     }
   }
 
-  static RequestException createCountError(String fieldName) {
+  private static RequestException createCountError(String fieldName) {
     return new RequestException(
         ErrorCode.ERROR_CODE_INVALID_ARGUMENT,
         "the number of %s is over %s; the limit is %s"

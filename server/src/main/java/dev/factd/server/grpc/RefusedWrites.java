@@ -8,7 +8,6 @@ import com.google.protobuf.WireFormat;
 import dev.factd.core.api.RequestException;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.ErrorDetail;
-import dev.factd.protocol.Limits;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
@@ -27,6 +26,9 @@ final class RefusedWrites {
   /** An unknown field, which no decoded request has. Its value is a WriteResponses. */
   private static final int RESPONSES_FIELD_NUMBER = 1000;
 
+  /** The most writes in an SDK's message. No heap is reserved for their refusals. */
+  private static final int MAX_WRITE_COUNT = 4096;
+
   private static final ElementCounter COUNTER = new ElementCounter(WriteRequest.getDescriptor());
 
   /** Reads a nested message, which ends at the limit of {@code input}. */
@@ -39,9 +41,10 @@ final class RefusedWrites {
   /**
    * Returns a message with an empty request for each write in {@code stream}, and with their
    * refusals. A write that is within the limits gets OVERLOADED. {@code stream} must have a mark at
-   * its start.
+   * its start. Returns null if it has too many writes.
    */
-  static WriteRequests refuseWrites(InputStream stream, RequestException cause) throws IOException {
+  static @Nullable WriteRequests refuseWrites(InputStream stream, RequestException cause)
+      throws IOException {
     ErrorDetail overload =
         cause.getDetail().getCode() == ErrorCode.ERROR_CODE_OVERLOADED
             ? cause.getDetail()
@@ -50,6 +53,9 @@ final class RefusedWrites {
                 .setMessage("another write of the same message is past a limit")
                 .build();
     List<Long> sequences = readWrites(stream, RefusedWrites::readSequence);
+    if (sequences.size() > MAX_WRITE_COUNT) {
+      return null;
+    }
     List<ErrorDetail> errors = readWrites(stream, input -> findViolation(input, overload));
     WriteRequests.Builder substitute = WriteRequests.newBuilder();
     WriteResponses.Builder responses = WriteResponses.newBuilder();
@@ -123,17 +129,14 @@ final class RefusedWrites {
     }
   }
 
-  /** Returns the result of {@code reader} for each message in one field. It may stop early. */
+  /** Returns the result of {@code reader} for each message in one field, to just past the limit. */
   private static <T> List<T> readField(CodedInputStream input, int number, FieldReader<T> reader)
       throws IOException {
     List<T> results = new ArrayList<>();
-    for (int tag; (tag = input.readTag()) != 0; ) {
+    for (int tag; results.size() <= MAX_WRITE_COUNT && (tag = input.readTag()) != 0; ) {
       if (tag != (number << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED)) {
         ElementCounter.skipField(input, tag);
         continue;
-      }
-      if (results.size() == Limits.MAX_ELEMENT_COUNT) {
-        throw ElementCounter.createCountError("requests");
       }
       int length = input.readRawVarint32();
       int outerLimit = input.pushLimit(length);

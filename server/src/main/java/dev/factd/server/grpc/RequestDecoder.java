@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * request will take, which can be 64 times its size. Thread-safe.
  */
 final class RequestDecoder {
-  /** The heap that one decoded request may take. */
+  /** The heap that the requests which are being decoded may take, alone or together. */
   static final long MAX_DECODED_BYTES =
       HeapBudgets.computeMaxRequestBytes(Runtime.getRuntime().maxMemory());
 
@@ -60,7 +60,7 @@ final class RequestDecoder {
   }
 
   static Admission createBudget() {
-    return new Admission("bytes of large requests", 2 * MAX_DECODED_BYTES);
+    return new Admission("bytes of large requests", MAX_DECODED_BYTES);
   }
 
   /** Returns the request or a {@link Refusal}. Call it in the context of the request's call. */

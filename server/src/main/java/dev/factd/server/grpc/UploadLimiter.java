@@ -33,11 +33,14 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
     private @Nullable ServerCall<?, ?> call;
     private long byteCount;
     private volatile boolean isRefused;
-    // Not null while the node's service may hold a decoded request without having seen it.
+    // Null for a call that has ended, or that this node only relays.
     private @Nullable List<Runnable> completionActions;
 
     synchronized void startCounting(ServerCall<?, ?> unaryCall) {
       call = unaryCall;
+    }
+
+    synchronized void deferActions() {
       completionActions = new ArrayList<>();
     }
 
@@ -49,11 +52,16 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
       }
     }
 
-    synchronized void completeUpload() {
-      if (completionActions != null) {
+    synchronized void runActions() {
+      if (completionActions != null && !completionActions.isEmpty()) {
         completionActions.forEach(Runnable::run);
-        completionActions = null;
+        completionActions.clear();
       }
+    }
+
+    synchronized void completeUpload() {
+      runActions();
+      completionActions = null;
     }
 
     @Override
@@ -97,8 +105,8 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
   }
 
   /**
-   * Runs {@code action} once the service has the request of the current call. gRPC holds that of a
-   * unary call until the client half-closes it.
+   * Runs {@code action} once the service has handled the request of the current call. gRPC holds
+   * that of a unary call until the client half-closes it.
    */
   static void runAfterUpload(Runnable action) {
     Objects.requireNonNull(UPLOAD.get()).runAfterCompletion(action);
@@ -112,10 +120,17 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    if (call.getMethodDescriptor().getType() != MethodDescriptor.MethodType.UNARY) {
-      return next.startCall(call, headers);
-    }
     Upload upload = Objects.requireNonNull(UPLOAD.get());
+    upload.deferActions();
+    if (call.getMethodDescriptor().getType() != MethodDescriptor.MethodType.UNARY) {
+      return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+        @Override
+        public void onMessage(Q message) {
+          super.onMessage(message);
+          upload.runActions();
+        }
+      };
+    }
     upload.startCounting(call);
     return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
       // The last part of a refused request may have arrived together with the excess.
