@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DynamicMessage;
@@ -154,6 +156,34 @@ final class TokenLimitsTest {
         if (limit == Limit.PREFIX) {
           assertThat(reply.text()).doesNotContain(SECRET);
         }
+      }
+    }
+  }
+
+  @Test
+  void tokenAcknowledgesNoNoticeOutsideItsPrefix() throws Exception {
+    try (RawClient admin = new RawClient(cluster, "admin");
+        RawClient limited = new RawClient(cluster, getTokenName(Role.SUBSCRIBER, Limit.PREFIX))) {
+      HttpRequest.Builder stream = admin.createRequest("GET", "/v1/notices/out-feed", "");
+      String event;
+      String acknowledgement;
+      try (Stream<String> lines = cluster.openStream(stream)) {
+        event = lines.filter(line -> line.contains("{")).iterator().next();
+        JsonNode batch = new ObjectMapper().readTree(event.substring(event.indexOf('{')));
+        int shard = batch.path("shard").asInt();
+        long version = batch.get("last_version").asLong();
+        String body = "{\"shard\":%s,\"version\":%s}".formatted(shard, version);
+        acknowledgement = "acknowledgements { shard: %s version: %s }".formatted(shard, version);
+
+        HttpRequest.Builder post =
+            limited.createRequest("POST", "/v1/acknowledgements/out-feed", body);
+        assertThat(cluster.sendRequest(post).statusCode()).isEqualTo(409);
+      }
+      String request = "hello { subscription: 'out-feed' } " + acknowledgement;
+      assertThat(callMethod(limited, "factd.v1.Factd/Consume", request, true).isDenied()).isTrue();
+
+      try (Stream<String> lines = cluster.openStream(stream)) {
+        assertThat(lines.limit(30).anyMatch(event::equals)).as("the notice repeats").isTrue();
       }
     }
   }

@@ -213,7 +213,9 @@ public final class NoticeDelivery {
 
   public void acknowledge(ConsumerSession session, long version) {
     NoticeFeed feed = feeds.get(session.getSubscription());
-    if (feed != null && version <= outbox.getLastVersion()) {
+    if (feed != null
+        && version <= outbox.getLastVersion()
+        && session.tryAuthorize(feed.getPrefix())) {
       feed.acknowledge(session, version, loop.getNanoTime());
       readyFeeds.add(feed);
       sendNotices();

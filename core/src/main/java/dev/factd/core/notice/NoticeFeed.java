@@ -62,6 +62,10 @@ final class NoticeFeed {
     sentVersion = loggedVersion;
   }
 
+  String getPrefix() {
+    return subscription.prefix();
+  }
+
   /** One log entry may delete a subscription and create another with the same name. */
   boolean isFeedOf(Outbox.Subscription stored) {
     return stored.cursor() <= loggedVersion

@@ -8,15 +8,16 @@ import dev.factd.protocol.GatewayGrpc;
 import dev.factd.protocol.GetNodeStatusRequest;
 import dev.factd.protocol.NodeOverview;
 import dev.factd.server.metrics.LoadSampler;
+import dev.factd.server.security.Caller;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /** What the HTTP port of another node needs from this node. Thread-safe. */
 public final class GatewayService extends GatewayGrpc.GatewayImplBase {
   private final NodeApi node;
   private final LoadSampler sampler = new LoadSampler();
-  private volatile Predicate<EventAcknowledgement> localStreams = _ -> false;
+  private volatile BiPredicate<EventAcknowledgement, Caller> localStreams = (_, _) -> false;
 
   public GatewayService(NodeApi node) {
     this.node = node;
@@ -27,7 +28,7 @@ public final class GatewayService extends GatewayGrpc.GatewayImplBase {
   }
 
   /** {@code streams} returns whether a stream of this node has taken an acknowledgement. */
-  public void setLocalStreams(Predicate<EventAcknowledgement> streams) {
+  public void setLocalStreams(BiPredicate<EventAcknowledgement, Caller> streams) {
     localStreams = streams;
   }
 
@@ -44,15 +45,16 @@ public final class GatewayService extends GatewayGrpc.GatewayImplBase {
   @Override
   public void acknowledgeEvent(
       EventAcknowledgement request, StreamObserver<EventAcknowledgementResponse> observer) {
+    Caller caller = AuthorizationInterceptor.GRANT.get().getCaller();
     try {
-      AuthorizationInterceptor.GRANT.get().getCaller().checkSubscription(request.getSubscription());
+      caller.checkSubscription(request.getSubscription());
     } catch (RequestException denial) {
       observer.onError(Errors.toStatus(denial).asRuntimeException());
       return;
     }
     observer.onNext(
         EventAcknowledgementResponse.newBuilder()
-            .setIsAccepted(localStreams.test(request))
+            .setIsAccepted(localStreams.test(request, caller))
             .build());
     observer.onCompleted();
   }

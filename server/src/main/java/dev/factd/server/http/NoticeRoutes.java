@@ -15,6 +15,7 @@ import dev.factd.server.grpc.Errors;
 import dev.factd.server.grpc.GatewayClient;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
+import dev.factd.server.security.Caller;
 import dev.factd.server.security.NodeCredentials;
 import dev.factd.server.security.Role;
 import java.io.IOException;
@@ -59,6 +60,7 @@ final class NoticeRoutes {
    */
   private record OpenStream(
       String subscription,
+      Caller caller,
       SubscriptionIds ids,
       CompletableFuture<NoticeConsumer> consumer,
       Map<Integer, Long> sentVersions) {}
@@ -93,7 +95,12 @@ final class NoticeRoutes {
     }
     EventStream events = new EventStream(call.getExchange());
     OpenStream stream =
-        new OpenStream(call.getKey(), ids, new CompletableFuture<>(), new ConcurrentHashMap<>());
+        new OpenStream(
+            call.getKey(),
+            call.getGrant().getCaller(),
+            ids,
+            new CompletableFuture<>(),
+            new ConcurrentHashMap<>());
     streams.put(call, stream);
     try (FactdClient client = FactdClient.connect(createClientOptions(call));
         NoticeConsumer consumer =
@@ -199,7 +206,8 @@ final class NoticeRoutes {
             .setSubscription(call.getKey())
             .setAcknowledgement(acknowledgement)
             .build();
-    if (!acknowledgeLocally(request) && !acknowledgeRemotely(request, call)) {
+    if (!acknowledgeLocally(request, call.getGrant().getCaller())
+        && !acknowledgeRemotely(request, call)) {
       throw new HttpException(
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
           String.format(
@@ -212,13 +220,17 @@ final class NoticeRoutes {
     call.sendJson(202, Map.of());
   }
 
-  /** Returns whether a stream of this node has sent the version. It does not block. */
-  boolean acknowledgeLocally(EventAcknowledgement request) {
+  /**
+   * Returns whether a stream of this node has sent the version. A stream of a token with wider
+   * prefixes than those of {@code caller} does not count. It does not block.
+   */
+  boolean acknowledgeLocally(EventAcknowledgement request, Caller caller) {
     int shard = request.getAcknowledgement().getShard();
     long version = request.getAcknowledgement().getVersion();
     List<OpenStream> senders =
         streams.values().stream()
             .filter(stream -> stream.subscription().equals(request.getSubscription()))
+            .filter(stream -> caller.hasAllKeysOf(stream.caller()))
             .filter(
                 stream -> version > 0 && stream.sentVersions().getOrDefault(shard, 0L) >= version)
             .toList();

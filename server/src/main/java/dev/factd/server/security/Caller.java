@@ -75,6 +75,12 @@ public final class Caller {
     }
   }
 
+  /** Whether this token may read every fact that {@code other} may. */
+  public boolean hasAllKeysOf(Caller other) {
+    return hasAllKeys()
+        || (!other.hasAllKeys() && other.scope.prefixes().stream().allMatch(scope::includesKey));
+  }
+
   void checkWork(WorkRequest request) {
     request.getHello().getFunctionsList().forEach(offer -> checkFunction(offer.getFunction()));
   }
