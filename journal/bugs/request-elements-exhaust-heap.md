@@ -13,11 +13,11 @@ Ending a `StreamWrites` call for one bad write would make the outcome of its oth
 
 The first version still let the test's node run out of heap in one of five runs, under four concurrent hellos of 16,384 functions and messages of 65,536 results. A worker's offers stay for as long as its stream, and now have a
 budget of a twelfth of the heap. An element that is a request by itself counts as 512 bytes, since it also becomes a task and a response, and a value of about 1 MiB counts twice, for its page in ZGC.
-All decoders together get what one request may take, until the handler returns.
+All decoders together get what one request may take, until the handler returns. A worker's message may take half of that.
 
 **Not built.** Refusing at each field's own limit of 16,384 would have replaced the node's precise errors, and its refusals of single keys. Decoding into flat structures would avoid the objects, but would touch every handler.
 
-**Cost.** A large request is read twice: counting took 60 ns for a put of 50 bytes, beside 130 ns for decoding it. On a small heap, a legal request with very many elements gets `OVERLOADED` for good: at 256 MiB, that is a define with over about 240,000 input hints, or a message with over 15 values of 1 MiB.
+**Cost.** A large request is read twice: counting took 60 ns for a put of 50 bytes, beside 130 ns for decoding it. On a small heap, a legal request with very many elements gets `OVERLOADED` for good: at 256 MiB, that is a define with over about 240,000 input hints, or a message with over 15 values of 1 MiB, or 7 from a worker.
 Fewer large batches fit into the budget of unfinished requests.
 
 **Left.** Stream messages that have arrived in part are still not counted; see `partial-requests.md`. A scrape of `/metrics` is not reserved by its response: with 4,096 functions of 1 KiB names, it exhausted the test's heap. Requests below 32 KiB are decoded without a reservation.

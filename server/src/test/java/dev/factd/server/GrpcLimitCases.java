@@ -214,6 +214,9 @@ final class GrpcLimitCases {
     selectMethod("Work", WorkRequest.getDescriptor());
     addLegal(() -> createHello(MAX_BATCH_COUNT, BATCH_ELEMENT_BYTES));
     addLegal(() -> createHello(1, 1).addResults(createResults(MAX_ELEMENT_COUNT, 1)));
+    addLegal(() -> createHello(1, 1).addResults(createResults(7, MAX_VALUE_BYTES)));
+    addLegal(() -> createHello(1, 1).addResults(createResults(15, MAX_VALUE_BYTES - (32 << 10))));
+    addLegal(() -> createHello(1, 1).addResults(createResults(30_000, 1)));
     addLegal(() -> createHello(1, 1).addResults(createResults(15, MAX_VALUE_BYTES)));
     addLegal(() -> createHello(1, 1).addResults(createResults(31, MAX_VALUE_BYTES - (32 << 10))));
     addLegal(() -> createHello(1, 1).addResults(createResults(60_000, 1)));

@@ -106,7 +106,9 @@ final class RequestDecoder {
     long decodedBytes;
     try {
       decodedBytes = length + counter.estimateElementBytes(CodedInputStream.newInstance(stream));
-      reserveBytes(decodedBytes, decodedBytes);
+      // The results of an earlier message may still wait for their validation.
+      reserveBytes(
+          decodedBytes, prototype instanceof WorkRequest ? 2 * decodedBytes : decodedBytes);
     } catch (RequestException refusal) {
       if (!(prototype instanceof WriteRequests)) {
         throw refusal;
