@@ -321,7 +321,7 @@ def test_client_reports_the_values_that_an_interrupted_close_has_discarded(
     publisher._sender._next_send_time = math.inf
     publisher.publish("key", b"")
     with monkeypatch.context() as patch:
-        patch.setattr(publisher._sender, "flush", raise_interrupt)
+        patch.setattr(publisher._sender, "flush", lambda _start_sequence: raise_interrupt())
         with pytest.raises(KeyboardInterrupt):
             publisher.close()
     with pytest.raises(PermanentError, match="the publisher is closed"):

@@ -210,3 +210,15 @@ def test_publish_is_refused_while_close_flushes(node: FakeNode) -> None:
         node.release_writes()
         closure.result()
     assert {write.changes[0].put.key for write in node.writes} == set(accepted_keys)
+
+
+def test_close_raises_a_failure_that_another_threads_flush_has_raised(node: FakeNode) -> None:
+    node.is_partitioned = True
+    client = Client(ClientOptions(node.address, timeout_s=0.5))
+    publisher = client.create_publisher()
+    publisher.publish("rate", b"1")
+    with ThreadPoolExecutor() as executor:
+        assert isinstance(executor.submit(publisher.flush).exception(TIMEOUT_S), FactdError)
+
+    with pytest.raises(FactdError):
+        client.close()

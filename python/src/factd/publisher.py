@@ -139,8 +139,9 @@ class Publisher:
     def _flush_and_stop(self) -> None:
         error = PermanentError(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "the publisher is closed")
         self._sender.refuse_values(error)
+        start_sequence, self._thread_state.start_sequence = self._thread_state.start_sequence, None
         try:
-            self._sender.flush()
+            self._sender.flush(start_sequence)
         finally:
             self._sender.on_permanent_error(error)
             self._streams.close()

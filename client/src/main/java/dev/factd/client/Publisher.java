@@ -169,9 +169,12 @@ public final class Publisher {
     }
   }
 
-  /** Flushes if a value is unfinished, or has a failure that no flush has thrown. */
+  /** Flushes if a value is unfinished, or has a failure that this thread must learn of. */
   void flushIfNeeded() {
-    if (valuesByWrite.isEmpty() && failure.get() == null) {
+    Long sequence = startSequence.get();
+    if (valuesByWrite.isEmpty()
+        && failure.get() == null
+        && (sequence == null || sequence == lastFailure.sequence())) {
       return;
     }
     if (cluster.isIoThread()) {

@@ -319,6 +319,19 @@ class WriteTest extends ClientTestBase {
   }
 
   @Test
+  void closeReportsAFailureThatAnotherThreadsFlushHasThrown() throws Exception {
+    FactdClient client = connectPinnedClient();
+    Publisher publisher = client.createPublisher();
+    var unused = publisher.publish("rate", VALUE);
+    respond(cluster.writes.takeExchange(), createError(ErrorCode.ERROR_CODE_INVALID_ARGUMENT));
+    FutureTask<?> flush = new FutureTask<>(publisher::flush, true);
+    new Thread(flush).start();
+    assertThatThrownBy(flush::get).hasCauseInstanceOf(PermanentException.class);
+
+    assertThatThrownBy(client::close).isInstanceOf(PermanentException.class);
+  }
+
+  @Test
   void publishedValuesAndOtherWritesOfAKeyKeepTheOrderOfTheCalls() {
     Map<Long, Integer> valuesBySequence = new ConcurrentSkipListMap<>();
     cluster.writes.setHandler(

@@ -142,7 +142,11 @@ final class EvidenceFeed {
     retained.add(new Link(receivedRevision, entry, loop.getNanoTime()));
     receivedRevision = entry.getRevision();
     voters = List.of();
-    clock = new LogClock(decoded.getClockMs(), decoded.getWallClockMs(), loop.getNanoTime());
+    // A term's first entry has its id. That leader's clock may be behind the previous one's.
+    clock =
+        decoded.getTermId() == 0
+            ? clock.advanceTo(decoded.getClockMs(), decoded.getWallClockMs(), loop.getNanoTime())
+            : new LogClock(decoded.getClockMs(), decoded.getWallClockMs(), loop.getNanoTime());
     learnStableRevision(decoded.getStableRevision());
     retainedBytes += entry.getPayload().size();
     while (retained.size() > MAX_RETAINED_COUNT || retainedBytes > budgets.getMaxFeedBytes()) {

@@ -135,6 +135,24 @@ class ExpiryTest {
     }
   }
 
+  @SeededTest
+  void outageOfTheMajorityCountsTowardATimeToLive(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      long startMillis = getTimeMillis(context);
+      context.writeChange(createPut(1, 30_000));
+
+      // This write has a stamp from the start of the outage, and commits at its end.
+      context.network.dropMessages((_, _, _) -> true);
+      var _ = context.getApi(0).write(context.createWrite(Writer.createPut("fee", 1)));
+      context.runFor(20_000);
+      context.network.dropMessages(TestCluster.matchNode(2));
+      context.electLeader(ROOT_GROUP, 0);
+      context.healNetwork();
+
+      assertThat(waitForExpiry(context) - startMillis).isBetween(30_000L, 31_200L);
+    }
+  }
+
   @Test
   void restartedLeaderWithAFastWallClockExpiresNothingEarly() {
     try (TestCluster context = new TestCluster(1)) {
