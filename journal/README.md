@@ -139,6 +139,7 @@ To understand the design, start with [sharding](sharding.md), [staleness detecti
 | [The virtual benchmark](virtual-benchmark.md) | How is a scheduling change measured without noise? |
 | [The baseline](baseline.md), [performance history](performance-history.md) | How fast were earlier versions? |
 | [Time breakdown](time-breakdown.md) | Where does a storm's time go on 24 servers, and why are the last servers last? |
+| [Cost of the fixes](cost-of-fixes.md) | Did the bug fixes since 0.6.0 cost speed? |
 | [Isolated gains](isolated-gains.md) | What did changes that landed together gain alone? |
 | [The bottleneck at each size](scale.md) | What stopped larger clusters? |
 | Scale runs [up to 0.3.0](scale-runs.md), and [with live writes](scale-live.md) | What was measured on separate machines? |
