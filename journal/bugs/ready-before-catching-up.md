@@ -31,7 +31,7 @@ A node whose replica lacks a committed entry stays unready for as long as that s
 
 **The first fix was incomplete,** as a second tester (a model) showed. With no demotion, and after the voter with the entries had restarted too, no reply named a recent commit.
 A node on an old copy was ready, and the next replacement lost 204 definitions. A replica that waits for a silent voter is now exempt only if another voter has replied, and none with a
-newer log. That also keeps a node unready that merely lagged when its shard stopped. After a power cycle under load, from which one node does not return, that can be most nodes, until `factd node trust-disks`.
+newer log. That also keeps a node unready that merely lagged when its shard stopped. After a power cycle under load, from which one node does not return, that can be most nodes, until `factd node trust-disks`. A node that restarts beside two dead replicas stays unready too.
 
 **What remains.**
 

@@ -19,6 +19,9 @@ balance could turn a, a, b into a, b, b, after which the cluster could lose neit
 **Cost.** After the loss of one of three zones, the root group has four voters for ten minutes, and not five. A cluster that keeps three voters outlasts one failed root voter, and not two. With two zones, where one has the majority of every shard, nodes that join the
 other share only the third replicas.
 
+A third tester (a model) showed a further cost. With the zones a, b, c and a, the root group has two voters for ten minutes after b fails. If c then fails, the cluster stops, also after b returns, where 0.6.0 continued.
+The fix stays, because the alternative loses acknowledged writes with one zone. A takeover for the root group would end that outage.
+
 **What remains.**
 
 - Voters change one at a time, so a group has four for a moment, two of them in one zone.
