@@ -118,6 +118,8 @@ class ReplicationTest {
     try (TestCluster cluster = new TestCluster(directory, 3)) {
       cluster.startVoters();
       cluster.moveLeadership(0);
+      // Until node 1 has joined, it needs node 2, and so is no second voter.
+      cluster.waitForConvergence();
       CountDownLatch release = new CountDownLatch(1);
       var blocker = cluster.getNode(2).node().executor.submit(() -> awaitLatch(release));
       try {
