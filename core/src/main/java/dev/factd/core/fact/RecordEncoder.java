@@ -80,7 +80,7 @@ public final class RecordEncoder {
   }
 
   /** Copies what a dependent needs from a current record: no definition, token, time or inputs. */
-  public FactRecord copyResult(FactRecord record) {
+  public FactRecord copyResult(RecordView record) {
     record.addClosureTo(closureBuilder);
     int flags = (record.bytes[0] & RecordView.UNIQUE_REVISION_FLAG) | RecordView.TIMED_FLAG;
     writeDefinition(flags, Definition.getDefaultInstance(), 0);

@@ -16,6 +16,7 @@ import dev.factd.core.notice.ConsumerRegistry;
 import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.repair.input.InputCopies;
+import dev.factd.core.repair.input.InputFetcher;
 import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.rollout.RolloutDriver;
@@ -65,6 +66,7 @@ final class Member implements ShardHost, RootListener {
   final Heartbeats heartbeats;
   final MemoryReporter memory;
   private final InputCopies inputCopies;
+  final InputFetcher inputFetcher;
   final HealthMonitor health;
   final LayoutExchange layoutExchange;
   final ReplicaManager replicas;
@@ -115,6 +117,14 @@ final class Member implements ShardHost, RootListener {
             this::getVotingTerm,
             memory.admission.getBudgets(),
             this);
+    this.inputFetcher =
+        new InputFetcher(
+            inputCopies,
+            getEvidence(),
+            this::getLocalStore,
+            this::getShardMap,
+            directory,
+            router::sendMessage);
     this.rollouts = new RolloutDriver(root, loop, new ClusterCalls(this)::callAllShards);
     this.heartbeats = new Heartbeats(this, router, failureDetector, random.nextLong());
     this.health = new HealthMonitor(this, environment, router);
@@ -463,6 +473,11 @@ final class Member implements ShardHost, RootListener {
   @Override
   public InputCopies getInputCopies() {
     return inputCopies;
+  }
+
+  @Override
+  public @Nullable InputFetcher getInputFetcher() {
+    return layout.getFeatureLevel() >= InputFetcher.FEATURE_LEVEL ? inputFetcher : null;
   }
 
   @Override

@@ -85,6 +85,8 @@ final class MessageRouter {
               leader -> leader.getRepairs().receiveMessage(message.getShardMessage()));
         }
       }
+      case INPUT_FETCH -> member.inputFetcher.receiveRequest(senderId, message.getInputFetch());
+      case FETCHED_INPUTS -> member.inputFetcher.receiveReply(message.getFetchedInputs());
       case PUBLICATION_SCHEDULE ->
           member.shards.runOnLeaders(
               leader -> leader.getRepairs().receiveSchedule(message.getPublicationSchedule()));

@@ -7,6 +7,7 @@ import dev.factd.core.index.ChangeQueue;
 import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.notice.ConsumerRegistry;
 import dev.factd.core.repair.input.InputCopies;
+import dev.factd.core.repair.input.InputFetcher;
 import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.root.Barrier;
@@ -57,6 +58,9 @@ public interface ShardHost {
   CrashBackoff getCrashBackoff();
 
   InputCopies getInputCopies();
+
+  /** Returns null below {@link InputFetcher#FEATURE_LEVEL}. */
+  @Nullable InputFetcher getInputFetcher();
 
   ConsumerRegistry getConsumers();
 

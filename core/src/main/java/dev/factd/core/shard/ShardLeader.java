@@ -16,6 +16,7 @@ import dev.factd.core.notice.NoticeDelivery;
 import dev.factd.core.repair.RepairHost;
 import dev.factd.core.repair.ShardRepairs;
 import dev.factd.core.repair.input.InputCopies;
+import dev.factd.core.repair.input.InputFetcher;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.root.LeaderDirectory;
@@ -130,6 +131,11 @@ public final class ShardLeader implements LeaderLog.Listener {
     @Override
     public InputCopies getInputCopies() {
       return replica.host.getInputCopies();
+    }
+
+    @Override
+    public @Nullable InputFetcher getInputFetcher() {
+      return replica.host.getInputFetcher();
     }
 
     @Override

@@ -42,6 +42,25 @@ class InputDeliveryTest {
     }
   }
 
+  @SeededTest
+  void waitResumesAtOnceAfterEitherLeaderHasChanged(long seed) {
+    for (int groupId : List.of(SHARD_GROUP, SHARD_GROUP + 1)) {
+      try (TestCluster context = createCluster(seed)) {
+        List<String> keys = defineChain(context, 20);
+        context.putEvidence("rate", 1);
+        context.runFor(10);
+
+        context.getReplica(1, groupId).startElection();
+        context.runFor(100);
+
+        assertThat(context.getReplica(1, groupId).isLeader()).isTrue();
+
+        // The session check, which finds a lost request, would take over 100 ms.
+        assertThat(context.cluster.getHistory().getNotices(keys.getLast())).hasSize(2);
+      }
+    }
+  }
+
   /** The first fact waits for its former input, which now reads the first. */
   @SeededTest
   void reversedDependencyIsNoCycle(long seed) {

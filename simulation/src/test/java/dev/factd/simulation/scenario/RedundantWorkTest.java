@@ -1,20 +1,18 @@
 package dev.factd.simulation.scenario;
 
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.factd.simulation.scenario.MessageRecorder.recordMessages;
 import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.factd.core.wire.PeerMessage;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.ExplainRequest;
 import dev.factd.simulation.model.Key;
-import dev.factd.simulation.runtime.TimingModel;
 import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -23,40 +21,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RedundantWorkTest {
   private static final int WAITING_FACT_COUNT = 1_000;
   private static final int MAX_PROBE_KEY_COUNT = 128;
-
-  /**
-   * Passes each message between nodes to {@code listener}, and keeps the timing of {@code base}.
-   */
-  private record MessageRecorder(TimingModel base, Consumer<PeerMessage> listener)
-      implements TimingModel {
-    @Override
-    public long drawTaskDelayNanos(boolean isIdle) {
-      return base.drawTaskDelayNanos(isIdle);
-    }
-
-    @Override
-    public long runTask(Runnable task) {
-      return base.runTask(task);
-    }
-
-    @Override
-    public long getMinNetworkDelayNanos() {
-      return base.getMinNetworkDelayNanos();
-    }
-
-    @Override
-    public void recordPeerMessage(int senderId, int receiverId, PeerMessage message) {
-      listener.accept(message);
-    }
-
-    @Override
-    public void recordEntry(int byteCount) {}
-
-    @Override
-    public long drawDiskDelayNanos() {
-      return base.drawDiskDelayNanos();
-    }
-  }
 
   @Test
   void fastExplainRunsOnce() {
@@ -144,9 +108,5 @@ class RedundantWorkTest {
     TestCluster context = TestCluster.startWithShardOnEachNode(1, 3);
     IntStream.range(0, 3).forEach(context::waitUntilReady);
     return context;
-  }
-
-  private static void recordMessages(TestCluster context, Consumer<PeerMessage> listener) {
-    context.scheduler.setTiming(new MessageRecorder(context.scheduler.getTiming(), listener));
   }
 }

@@ -7,10 +7,13 @@ import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.ArrayList;
+import dev.factd.core.table.LongTable;
+import dev.factd.core.table.NativeMemory;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,7 @@ public final class InputCopies {
   private static final int STRIPE_COUNT = 8;
   private static final int MAX_PAGE_BYTES = 16 << 10;
   private static final int MIN_PAGE_COUNT = 16;
+  private static final int CACHE_LINE_BYTES = 64;
   // A slot in the map of positions.
   private static final int OVERHEAD_BYTES = 32;
   // Bounds the fields of a copy other than its key and its record.
@@ -48,9 +52,10 @@ public final class InputCopies {
 
   private final class Stripe {
     // The page's number in the high half, and the offset after the hash in the low half.
-    final Long2LongOpenHashMap positions = new Long2LongOpenHashMap();
-    // Oldest first.
-    final List<Page> pages = new ArrayList<>();
+    final LongTable positions = new LongTable(0);
+    // A ring, indexed by page number. Only a prefetch reads it and positions without the lock.
+    volatile @Nullable Page[] pages = new Page[MIN_PAGE_COUNT];
+    int pageCount;
     int firstPageNumber;
     // The page that takes small copies. It is closed once it is in the older half.
     int openPageNumber = -1;
@@ -61,8 +66,8 @@ public final class InputCopies {
       if (position == 0) {
         return ABSENT;
       }
-      int pageIndex = (int) (position >>> 32) - firstPageNumber;
-      Page page = pages.get(pageIndex);
+      int pageNumber = (int) (position >>> 32);
+      Page page = getPage(pageNumber);
       byte[] bytes = page.copies.getArray();
       ByteReader reader = new ByteReader(bytes, (int) position);
       long checkedRevision = reader.readVarint();
@@ -76,7 +81,7 @@ public final class InputCopies {
       int offset = page.largeRecord != null ? 0 : reader.getPosition();
       output.copyFrom(input.getHash(), source, offset, length, Dictionary.EMPTY);
       // A copy that is in use moves to the newest page before its own is dropped.
-      if (pageIndex < pages.size() / 4 && byteCount > getMaxStripeBytes() / 2) {
+      if (pageNumber - firstPageNumber < pageCount / 4 && byteCount > getMaxStripeBytes() / 2) {
         addCopy(
             input.getHash(),
             Arrays.copyOf(key, input.getKeyLength()),
@@ -86,50 +91,104 @@ public final class InputCopies {
       return checkedRevision;
     }
 
+    private Page getPage(int number) {
+      return Objects.requireNonNull(findPage(number));
+    }
+
+    private @Nullable Page findPage(int number) {
+      @Nullable Page[] ring = pages;
+      return ring[number & (ring.length - 1)];
+    }
+
+    /** Returns the number of {@code page}. */
+    private int appendPage(Page page) {
+      @Nullable Page[] ring = pages;
+      if (pageCount == ring.length) {
+        ring = new Page[2 * pageCount];
+        for (int index = 0; index < pageCount; index++) {
+          ring[(firstPageNumber + index) & (ring.length - 1)] = getPage(firstPageNumber + index);
+        }
+      }
+      int number = firstPageNumber + pageCount++;
+      ring[number & (ring.length - 1)] = page;
+      pages = ring;
+      return number;
+    }
+
+    void prefetchCopy(long hash) {
+      long position = positions.get(hash);
+      Page page = position == 0 ? null : findPage((int) (position >>> 32));
+      if (page != null) {
+        // The page may have replaced that of the copy.
+        byte[] bytes = page.copies.getArray();
+        int last = bytes.length - 1;
+        NativeMemory.retainLoad(
+            bytes[Math.min((int) position, last)]
+                ^ bytes[Math.min((int) position + CACHE_LINE_BYTES, last)]
+                ^ bytes[Math.min((int) position + 2 * CACHE_LINE_BYTES, last)]);
+      }
+    }
+
+    synchronized void addCopyIfNewer(long hash, byte[] key, byte[] record, long checkedRevision) {
+      long position = positions.get(hash);
+      if (position == 0
+          || ByteReader.readVarintAt(
+                  getPage((int) (position >>> 32)).copies.getArray(), (int) position)
+              < checkedRevision) {
+        addCopy(hash, key, record, checkedRevision);
+      }
+    }
+
     synchronized void addCopy(long hash, byte[] key, byte[] record, long checkedRevision) {
       long maxBytes = getMaxStripeBytes();
       int pageBytes = (int) Math.min(MAX_PAGE_BYTES, maxBytes / MIN_PAGE_COUNT);
       int copyBytes = MAX_HEADER_BYTES + key.length + record.length;
       boolean isLarge = copyBytes > pageBytes / 4;
-      int index = openPageNumber - firstPageNumber;
-      Page page = index >= pages.size() / 2 && index < pages.size() ? pages.get(index) : null;
+      int pageNumber = openPageNumber;
+      int index = pageNumber - firstPageNumber;
+      Page page = index >= pageCount / 2 && index < pageCount ? getPage(pageNumber) : null;
       long addedBytes = OVERHEAD_BYTES;
       if (isLarge) {
         page = new Page(MAX_HEADER_BYTES + key.length, record);
-        index = pages.size();
-        pages.add(page);
+        pageNumber = appendPage(page);
         addedBytes += copyBytes + 4L * OVERHEAD_BYTES;
       } else if (page == null
           || page.copies.getLength() + copyBytes > page.copies.getArray().length) {
         page = new Page(pageBytes, null);
-        index = pages.size();
-        openPageNumber = firstPageNumber + index;
-        pages.add(page);
+        pageNumber = appendPage(page);
+        openPageNumber = pageNumber;
         addedBytes += pageBytes;
       }
-      long pageNumber = (long) firstPageNumber + index;
-      positions.put(hash, pageNumber << 32 | page.copies.writeLong(hash).getLength());
+      positions.put(hash, (long) pageNumber << 32 | page.copies.writeLong(hash).getLength());
       page.copies.writeVarint(checkedRevision).writeBytes(key);
       page.copies.writeVarint(isLarge ? 0 : record.length);
       page.copies.writeRaw(record, 0, isLarge ? 0 : record.length);
       page.byteCount += addedBytes;
       byteCount += addedBytes;
       // The newest copy stays for its reader, whatever its size.
-      while (!pages.getFirst().equals(page) && byteCount > maxBytes) {
+      while (firstPageNumber != pageNumber && byteCount > maxBytes) {
         dropOldestPage();
       }
     }
 
     private void dropOldestPage() {
-      Page page = pages.removeFirst();
+      Page page = getPage(firstPageNumber);
+      LongArrayList hashes = new LongArrayList();
       ByteReader reader = new ByteReader(page.copies.getArray(), 0);
       while (reader.getPosition() < page.copies.getLength()) {
-        long hash = reader.readLong();
-        positions.remove(hash, (long) firstPageNumber << 32 | reader.getPosition());
+        hashes.add(reader.readLong());
         reader.readVarint();
         reader.skip(reader.readInt());
         reader.skip(reader.readInt());
       }
+      hashes.forEach(positions::prefetch);
+      for (int index = 0; index < hashes.size(); index++) {
+        if ((int) (positions.get(hashes.getLong(index)) >>> 32) == firstPageNumber) {
+          positions.remove(hashes.getLong(index));
+        }
+      }
+      pages[firstPageNumber & (pages.length - 1)] = null;
+      pageCount--;
       firstPageNumber++;
       byteCount -= page.byteCount;
     }
@@ -150,6 +209,17 @@ public final class InputCopies {
   /** The caller must not modify {@code record} afterwards. */
   void addCopy(long hash, byte[] key, byte[] record, long checkedRevision) {
     getStripe(hash).addCopy(hash, key, record, checkedRevision);
+  }
+
+  /** Like {@link #addCopy}, but a late reply does not replace a copy of a later revision. */
+  void addCopyIfNewer(long hash, byte[] key, byte[] record, long checkedRevision) {
+    getStripe(hash).addCopyIfNewer(hash, key, record, checkedRevision);
+  }
+
+  /** Starts to load the copies of a few facts into the CPU cache, so that their misses overlap. */
+  void prefetchCopies(LongList hashes) {
+    hashes.forEach(hash -> getStripe(hash).positions.prefetch(hash));
+    hashes.forEach(hash -> getStripe(hash).prefetchCopy(hash));
   }
 
   private long getMaxStripeBytes() {

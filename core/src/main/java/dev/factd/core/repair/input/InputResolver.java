@@ -20,6 +20,7 @@ import dev.factd.core.root.SystemRecordIndex;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ShardMessage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ public final class InputResolver {
   private final DependencyIndex index;
   private final MemoryAdmission admission;
   private final ReadBatch readBatch = new ReadBatch(ReadBatch.CAPACITY);
+  private final LongArrayList remoteHashes = new LongArrayList();
   private final InputCursor cursor = new InputCursor();
   private final RecordBuffer localCopy = new RecordBuffer();
   private final ResolvedInput resolved = new ResolvedInput();
@@ -63,11 +65,21 @@ public final class InputResolver {
     for (FactRecord record : records) {
       for (cursor.wrap(record); !readBatch.isFull() && cursor.advance(); ) {
         if (cursor.isFact()) {
-          readBatch.add(findLocalStore(cursor), cursor.getHash());
+          FactStore store = findLocalStore(cursor);
+          readBatch.add(store, cursor.getHash());
+          if (store == null) {
+            remoteHashes.add(cursor.getHash());
+          }
         }
       }
     }
     readBatch.prefetch();
+    prefetchRemoteCopies();
+  }
+
+  private void prefetchRemoteCopies() {
+    router.getInputCopies().prefetchCopies(remoteHashes);
+    remoteHashes.clear();
   }
 
   /** Lets go of the last input, which may be large. */
@@ -110,14 +122,25 @@ public final class InputResolver {
     if (refusal != null && term.loop().getNanoTime() - refusal.endNanos() < 0) {
       throw refusal.exception();
     }
-    long checkedRevision = router.getInputCopies().readCopy(input, localCopy);
     // Another shard may have received the copy, so this one may lack its segments.
-    return checkedRevision != InputCopies.ABSENT
-            && term.store().isCurrent(localCopy)
-            && !term.evidence().hasDroppedTombstonesAfter(checkedRevision)
-            && importSegments(localCopy.getListedClosure(), _ -> null, false)
+    return readCurrentCopy(input) && importSegments(localCopy.getListedClosure(), _ -> null, false)
         ? resolved.setFact(input, localCopy)
         : null;
+  }
+
+  private boolean readCurrentCopy(InputCursor input) {
+    long checkedRevision = router.getInputCopies().readCopy(input, localCopy);
+    return checkedRevision != InputCopies.ABSENT
+        && term.store().isCurrent(localCopy)
+        && !term.evidence().hasDroppedTombstonesAfter(checkedRevision);
+  }
+
+  /** Removes those of a few {@code facts} of which another node has sent a current copy. */
+  public void removeCopiedFacts(List<InputRef> facts) {
+    facts.forEach(fact -> remoteHashes.add(fact.getHash()));
+    prefetchRemoteCopies();
+    facts.removeIf(fact -> readCurrentCopy(cursor.moveTo(fact)));
+    localCopy.release();
   }
 
   /**

@@ -20,6 +20,9 @@ public interface ShardRouter {
 
   InputCopies getInputCopies();
 
+  /** Returns null below {@link InputFetcher#FEATURE_LEVEL}. */
+  @Nullable InputFetcher getInputFetcher();
+
   /** Sends {@code message} to the leader of its target shard. It may be lost. */
   void sendShardMessage(ShardMessage message);
 }

@@ -44,19 +44,37 @@ class InputCopiesTest {
     assertThat(buffer.getParametersLength()).isEqualTo(3 << 20);
   }
 
+  @Test
+  void fetchedCopyReplacesOnlyOneOfAnEarlierRevision() {
+    InputRef input = InputRef.of(KeyHash.FACT, "fact".getBytes(UTF_8));
+    addCopy("fact", 10, 5);
+
+    copies.addCopyIfNewer(input.getHash(), input.getKey(), encodeRecord(input, 20), 4);
+    assertThat(readCopy("fact")).isEqualTo(5);
+    assertThat(buffer.getParametersLength()).isEqualTo(10);
+
+    copies.addCopyIfNewer(input.getHash(), input.getKey(), encodeRecord(input, 30), 6);
+    assertThat(readCopy("fact")).isEqualTo(6);
+    assertThat(buffer.getParametersLength()).isEqualTo(30);
+  }
+
   private static int getSize(int index) {
     return index % 50 == 0 ? 20_000 : index % 300;
   }
 
   private void addCopy(String key, int parametersLength, long revision) {
     InputRef input = InputRef.of(KeyHash.FACT, key.getBytes(UTF_8));
+    copies.addCopy(
+        input.getHash(), input.getKey(), encodeRecord(input, parametersLength), revision);
+  }
+
+  private byte[] encodeRecord(InputRef input, int parametersLength) {
     Definition definition =
         Definition.newBuilder()
-            .setKey(key)
+            .setKey(input.getKeyText())
             .setParameters(ByteString.copyFrom(new byte[parametersLength]))
             .build();
-    byte[] record = encoder.create(input.getHash(), definition, 0).getBytes();
-    copies.addCopy(input.getHash(), input.getKey(), record, revision);
+    return encoder.create(input.getHash(), definition, 0).getBytes();
   }
 
   private long readCopy(String key) {
