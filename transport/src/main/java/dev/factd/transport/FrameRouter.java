@@ -99,7 +99,16 @@ final class FrameRouter implements RouteTable.Links {
   /** The first call for {@code targetId} starts the measurement. */
   @Override
   public int getRoundTripTicks(int targetId) {
-    return roundTrips.computeIfAbsent(targetId, _ -> new RoundTripEstimate()).getTicks();
+    return getEstimate(targetId).getTicks();
+  }
+
+  @Override
+  public int getJitterTicks(int targetId) {
+    return getEstimate(targetId).getJitterTicks();
+  }
+
+  private RoundTripEstimate getEstimate(int targetId) {
+    return roundTrips.computeIfAbsent(targetId, _ -> new RoundTripEstimate());
   }
 
   /** Counts as a use of the route, because the caller may send nothing until it is connected. */

@@ -39,6 +39,12 @@ public final class RouteTable {
   /** A peer counts as failed after this many ticks of use without a message on any path. */
   private static final int MAX_SILENT_TICKS = 5;
 
+  /** Few round trips are sampled, so the longest stall is a multiple of the measured jitter. */
+  private static final int JITTER_FACTOR = 4;
+
+  /** Safepoints stall a JVM on a saturated machine for up to 600 ms. */
+  private static final int MAX_JITTER_MARGIN_TICKS = 10;
+
   private static final int RELAYS_PER_PROBE = 2;
 
   /** A reply repeats the {@code tick} of its request, and returns on the same path. */
@@ -59,6 +65,13 @@ public final class RouteTable {
 
     /** Returns the round trip on the route to {@code targetId}, or 0 if it is unknown. */
     default int getRoundTripTicks(int targetId) {
+      return 0;
+    }
+
+    /**
+     * Returns by how much the recent round trips to {@code targetId} have exceeded the shortest.
+     */
+    default int getJitterTicks(int targetId) {
       return 0;
     }
 
@@ -86,15 +99,24 @@ public final class RouteTable {
   }
 
   /**
-   * Returns whether {@code targetId} has answered on no path for 250 ms of use, plus its round
-   * trip. The call counts as a use, so a caller that repeats it in every tick has the peer probed
-   * whenever that is silent.
+   * Returns whether {@code targetId} has answered on no path for 250 ms of use, plus its round trip
+   * and a margin for its jitter. The call counts as a use, so a caller that repeats it in every
+   * tick has the peer probed whenever that is silent.
    */
   public boolean isSilent(int targetId) {
     Route route = getRoute(targetId);
     route.hasSent = true;
-    return route.silentTickCount >= MAX_SILENT_TICKS + links.getRoundTripTicks(targetId)
+    return route.silentTickCount
+            >= MAX_SILENT_TICKS + links.getRoundTripTicks(targetId) + getJitterMarginTicks(targetId)
         && !route.hasReceived;
+  }
+
+  /**
+   * A node that lacks CPU time stalls often, and must not count as failed. See
+   * journal/overload-failover.md.
+   */
+  private int getJitterMarginTicks(int nodeId) {
+    return Math.min(JITTER_FACTOR * links.getJitterTicks(nodeId), MAX_JITTER_MARGIN_TICKS);
   }
 
   /** Call for each message that arrives on the direct link from {@code senderId}. */
@@ -184,8 +206,7 @@ public final class RouteTable {
           (hopId, tick) -> {
             // A hop whose reply is older would be abandoned below, in every tick.
             if (currentTick - tick <= getReplyTimeoutTicks(hopId)
-                && tick - getAnsweredTick(nextHopId)
-                    >= (hasLiveRelay() ? MIN_RELAY_LEAD_TICKS : MIN_LEAD_TICKS)) {
+                && tick - getAnsweredTick(nextHopId) >= getRequiredLeadTicks(hopId)) {
               setNextHop(hopId);
             }
           });
@@ -201,6 +222,16 @@ public final class RouteTable {
       if (!isRelayed() && answeredTicks.containsKey(targetId)) {
         remainingProbingTicks = 0;
       }
+    }
+
+    /**
+     * If the relay's own replies are late too, the direct link's delay is no fault of that link.
+     */
+    private int getRequiredLeadTicks(int hopId) {
+      if (!isRelayed()) {
+        return MIN_LEAD_TICKS + getJitterMarginTicks(hopId);
+      }
+      return hasLiveRelay() ? MIN_RELAY_LEAD_TICKS : MIN_LEAD_TICKS;
     }
 
     private void sendProbes() {

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BiPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,7 @@ final class RouteTableTest {
   private int probeCount;
   private int routeChangeCount;
   private int roundTripTicks;
+  private IntUnaryOperator jitterTicksByNode = _ -> 0;
 
   @Test
   void linkWithTrafficInBothDirectionsNeedsNoProbe() {
@@ -146,6 +148,47 @@ final class RouteTableTest {
     assertThat(tables.get(0).selectNextHop(1)).isEqualTo(2);
   }
 
+  @Test
+  void stallOfAPeerWithJitterIsNoFailure() {
+    jitterTicksByNode = _ -> 2;
+    isLinkBroken = (senderId, _) -> senderId == 1;
+
+    runTicks(10);
+
+    assertThat(tables.get(0).isSilent(1)).isFalse();
+  }
+
+  @Test
+  void reportsAFailedPeerWithin750MillisAtAnyJitter() {
+    jitterTicksByNode = _ -> 1_000;
+    isLinkBroken = (senderId, _) -> senderId == 1;
+
+    runTicks(15);
+
+    assertThat(tables.get(0).isSilent(1)).isTrue();
+  }
+
+  @Test
+  void keepsAStalledLinkForLongerIfTheRelaysHaveJitterToo() {
+    jitterTicksByNode = _ -> 2;
+    isLinkBroken = (senderId, receiverId) -> senderId + receiverId == 1;
+    runTicks(10);
+    assertThat(routeChangeCount).isZero();
+
+    runTicks(5);
+
+    assertThat(runTicks(100)).isZero();
+  }
+
+  @Test
+  void leavesALinkWithJitterAtOnceForARelayWithout() {
+    jitterTicksByNode = nodeId -> nodeId < 2 ? 4 : 0;
+    isLinkBroken = (senderId, receiverId) -> senderId + receiverId == 1;
+    runTicks(5);
+
+    assertThat(runTicks(100)).isZero();
+  }
+
   /** Returns the number of messages that were lost. */
   private int runTicks(int tickCount) {
     int lostCount = 0;
@@ -194,6 +237,11 @@ final class RouteTableTest {
     @Override
     public int getRoundTripTicks(int targetId) {
       return roundTripTicks;
+    }
+
+    @Override
+    public int getJitterTicks(int targetId) {
+      return jitterTicksByNode.applyAsInt(targetId);
     }
 
     @Override
