@@ -21,7 +21,7 @@ final class ConnectionPool {
   private final ThreadFactory threadFactory;
   private final long pollIntervalNanos;
   private final AtomicInteger connectionCount = new AtomicInteger();
-  private volatile List<LoopThread> activeThreads;
+  private volatile List<LoopThread> activeThreads = List.of();
   private volatile long sampledNanos = System.nanoTime();
 
   private final Lock lock = new ReentrantLock();
@@ -39,13 +39,17 @@ final class ConnectionPool {
     sizer =
         new PoolSizer(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT));
-    activeThreads = List.of(homeThread);
     startedThreads.add(homeThread);
+    activateThreads(sizer.getThreadCount());
   }
 
   /** Consecutive numbers spread the connections evenly, for every thread count. */
   int createConnectionNumber() {
-    return connectionCount.getAndIncrement() & Integer.MAX_VALUE;
+    int number = connectionCount.getAndIncrement() & Integer.MAX_VALUE;
+    if (number == 0) {
+      sampledNanos = System.nanoTime(); // The time without connections is no low load.
+    }
+    return number;
   }
 
   LoopThread getThread(int connectionNumber) {
@@ -90,15 +94,19 @@ final class ConnectionPool {
     }
     int nextCount = sizer.updateThreadCount(sampleLoad(0, elapsedNanos), loads, elapsedNanos);
     if (nextCount != threadCount) {
-      threadCount = nextCount;
-      while (startedThreads.size() <= threadCount) {
-        startedThreads.add(new LoopThread(threadFactory, pollIntervalNanos));
-      }
-      activeThreads =
-          threadCount == 0
-              ? List.of(homeThread)
-              : List.copyOf(startedThreads.subList(1, 1 + threadCount));
+      activateThreads(nextCount);
     }
+  }
+
+  private void activateThreads(int count) {
+    threadCount = count;
+    while (startedThreads.size() <= threadCount) {
+      startedThreads.add(new LoopThread(threadFactory, pollIntervalNanos));
+    }
+    activeThreads =
+        threadCount == 0
+            ? List.of(homeThread)
+            : List.copyOf(startedThreads.subList(1, 1 + threadCount));
   }
 
   private double sampleLoad(int index, long elapsedNanos) {

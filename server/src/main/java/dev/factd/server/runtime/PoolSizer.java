@@ -12,7 +12,8 @@ final class PoolSizer {
   private static final double TARGET_UTILIZATION = 0.5;
 
   private final int maxThreadCount;
-  private int threadCount;
+  // The first requests load classes, and a restarted node's home threads replay their logs.
+  private int threadCount = 1;
   private boolean wasOverloaded;
   private long nanosSinceChange;
   private double meanPoolLoad;
@@ -20,6 +21,10 @@ final class PoolSizer {
 
   PoolSizer(int maxThreadCount) {
     this.maxThreadCount = maxThreadCount;
+  }
+
+  int getThreadCount() {
+    return threadCount;
   }
 
   /**

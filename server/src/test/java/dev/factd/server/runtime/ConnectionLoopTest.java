@@ -33,6 +33,7 @@ class ConnectionLoopTest {
   void bytesKeepTheirOrderThroughMovesWhileTheSocketIsFull() throws Exception {
     byte[] sent = new byte[32 << 20];
     new Random(1).nextBytes(sent);
+    waitUntilPoolsUseHomeThreads();
     try (Socket socket =
         connect(
             loop -> {
@@ -50,6 +51,7 @@ class ConnectionLoopTest {
   @Test
   void busyConnectionLeavesTheNodeThreadAndReturnsWhenItIsIdle() throws Exception {
     long[] workNanos = {TimeUnit.MILLISECONDS.toNanos(30)};
+    waitUntilPoolsUseHomeThreads();
     try (Socket socket = connect(_ -> LockSupport.parkNanos(workNanos[0]))) {
       echoUntilThread(socket, "client", 0);
       workNanos[0] = 0;
@@ -60,6 +62,7 @@ class ConnectionLoopTest {
   @Test
   void pinnedConnectionReturnsFromTheShardThreadForGood() throws Exception {
     int[] readCount = {0};
+    waitUntilPoolsUseHomeThreads();
     try (Socket socket =
         connect(
             loop -> {
@@ -76,6 +79,23 @@ class ConnectionLoopTest {
       }
     }
     assertThat(threadKinds).doesNotContain("shard");
+  }
+
+  @Test
+  void firstRequestDoesNotRunOnTheNodeThread() throws Exception {
+    try (Socket socket = connect(_ -> {})) {
+      echoByte(socket);
+    }
+    assertThat(threadKinds).containsExactly("client");
+  }
+
+  private void waitUntilPoolsUseHomeThreads() throws Exception {
+    try (Socket client = connect(_ -> {});
+        Socket worker = connect(ConnectionLoop::moveToShards)) {
+      echoUntilThread(client, "node", 20);
+      echoUntilThread(worker, "shard", 20);
+    }
+    threadKinds.clear();
   }
 
   private void echoUntilThread(Socket socket, String kind, int pauseMillis) throws Exception {

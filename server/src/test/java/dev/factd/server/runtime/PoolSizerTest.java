@@ -7,10 +7,17 @@ import org.junit.jupiter.api.Test;
 
 class PoolSizerTest {
   private final PoolSizer sizer = new PoolSizer(8);
-  private int threadCount;
+
+  @Test
+  void connectionsAvoidAHomeThreadThatIsBusyFromTheStart() {
+    for (int count = 0; count < 300; count++) {
+      assertThat(runPeriods(1, 1, 0.1)).isEqualTo(1);
+    }
+  }
 
   @Test
   void oneBusyPeriodMovesNoConnection() {
+    assertThat(runPeriods(100, 0, 0)).isZero();
     assertThat(runPeriods(1, 0, 1)).isZero();
     assertThat(runPeriods(1, 0, 0.1)).isZero();
     assertThat(runPeriods(1, 0, 1)).isZero();
@@ -38,14 +45,14 @@ class PoolSizerTest {
    */
   private int runPeriods(int periodCount, double homeLoad, double demand) {
     for (int count = 0; count < periodCount; count++) {
+      int threadCount = sizer.getThreadCount();
       double[] loads = new double[threadCount];
       Arrays.fill(loads, Math.min(1, demand / Math.max(1, threadCount)));
-      threadCount =
-          sizer.updateThreadCount(
-              Math.min(1, homeLoad + (threadCount == 0 ? demand : 0)),
-              loads,
-              LoopBalancer.PERIOD_NANOS);
+      sizer.updateThreadCount(
+          Math.min(1, homeLoad + (threadCount == 0 ? demand : 0)),
+          loads,
+          LoopBalancer.PERIOD_NANOS);
     }
-    return threadCount;
+    return sizer.getThreadCount();
   }
 }
