@@ -10,6 +10,7 @@ import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Release;
 import dev.factd.protocol.ShardInfo;
 import dev.factd.protocol.Topology;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Describes the cluster and this node to clients. Thread-safe. */
@@ -50,7 +51,7 @@ final class StatusReader {
             .addAllLostShards(member.controller.lostShards.listLostShards(layout))
             .addAllNodes(layout.getNodesList())
             .addAllRootVoters(layout.getVotersList())
-            .addAllSlowNodes(member.directory.listSlowNodeIds())
+            .addAllSlowNodes(listAvoidedNodeIds())
             .addAllLeavingNodes(layout.getLeavingNodesList())
             .setIsRebalancing(member.controller.isRebalancing(layout))
             .setRevision(member.getEvidence().getRevision());
@@ -71,6 +72,15 @@ final class StatusReader {
       }
     }
     return topology.build();
+  }
+
+  /** A node that is still catching up would only forward its lookups, and catch up later. */
+  private List<Integer> listAvoidedNodeIds() {
+    LeaderDirectory directory = member.directory;
+    List<Integer> slowIds = directory.listSlowNodeIds();
+    return directory.listLiveNodeIds().stream()
+        .filter(id -> slowIds.contains(id) || directory.getReadyNanos(id) < 0)
+        .toList();
   }
 
   CompletableFuture<NodeStatus> getStatus() {

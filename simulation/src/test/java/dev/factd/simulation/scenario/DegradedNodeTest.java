@@ -85,6 +85,23 @@ class DegradedNodeTest {
   }
 
   @SeededTest
+  void clientsAvoidARestartedNodeUntilItIsReady(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.network.dropMessages(TestCluster.matchNode(2, SHARD_GROUP));
+      context.cluster.crashNode(2);
+      context.cluster.startNode(2);
+      context.runFor(2_000);
+      assertThat(context.getStatus(0).getTopology().getSlowNodesList()).containsExactly(2);
+
+      context.healNetwork();
+      context.waitUntilReady(2);
+      context.runFor(500);
+
+      assertThat(context.getStatus(0).getTopology().getSlowNodesList()).isEmpty();
+    }
+  }
+
+  @SeededTest
   void leadershipsStayIfAllNodesAreSlow(long seed) {
     try (TestCluster context = startCluster(seed)) {
       long term = context.getReplica(0, ROOT_GROUP).getVotingTerm();
