@@ -1,5 +1,6 @@
 package dev.factd.raft;
 
+import dev.factd.transport.ThreadPriority;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -30,6 +31,10 @@ final class DiskThreads implements AutoCloseable {
   /** Leaves two cores to the start of the root group, for which the shards wait. */
   final ThreadPoolExecutor preloaders =
       createPool("preload-", Math.clamp(Runtime.getRuntime().availableProcessors() - 2L, 1, 8));
+
+  DiskThreads() {
+    rootWriter.setThreadFactory(ThreadPriority.wrapFactory(rootWriter.getThreadFactory()));
+  }
 
   /** Every barrier depends on the root group, so it never queues behind shards. */
   ThreadPoolExecutor getWriters(int groupId) {

@@ -100,7 +100,9 @@ public final class PeerTransport implements Closeable {
             this::receiveFrame,
             barrierLoop,
             new MultiThreadIoEventLoopGroup(
-                ioThreadCount, new DefaultThreadFactory("peer-io"), NioIoHandler.newFactory()),
+                ioThreadCount,
+                ThreadPriority.wrapFactory(new DefaultThreadFactory("peer-io")),
+                NioIoHandler.newFactory()),
             new AtomicReference<>(),
             new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true),
             new CopyOnWriteArrayList<>(),

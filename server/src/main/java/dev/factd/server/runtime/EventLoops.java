@@ -2,6 +2,7 @@ package dev.factd.server.runtime;
 
 import dev.factd.core.api.EventLoop;
 import dev.factd.transport.GroupThreads;
+import dev.factd.transport.ThreadPriority;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -21,7 +22,8 @@ import java.util.concurrent.TimeUnit;
 public final class EventLoops implements Closeable {
   private static final long CLIENT_POLL_INTERVAL_NANOS = 200_000;
 
-  private final LoopThread nodeThread = new LoopThread(new DefaultThreadFactory("node"), 0);
+  private final LoopThread nodeThread =
+      new LoopThread(ThreadPriority.wrapFactory(new DefaultThreadFactory("node")), 0);
   private final ShardThreads shardThreads =
       new ShardThreads(Runtime.getRuntime().availableProcessors(), nodeThread);
   private final ConnectionPool clientPool =
