@@ -4,7 +4,9 @@ import dev.factd.consensus.ConsensusFactory;
 import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.CpuReport;
 import dev.factd.core.wire.HealthReport;
+import dev.factd.core.wire.LeaderMove;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.PeerMessage;
 import java.util.List;
@@ -90,6 +92,14 @@ public interface Environment {
   default int getCpuContentionPercent() {
     return 0;
   }
+
+  /** Returns the recent load of this node's threads, and the CPU time that they are denied. */
+  default CpuReport getCpuReport() {
+    return CpuReport.getDefaultInstance();
+  }
+
+  /** Reports a new plan of this root leader. {@code inputs} describes each node. */
+  default void onLeaderMoves(List<LeaderMove> moves, String inputs) {}
 
   /** Reports that this node has become degraded, or has recovered. */
   default void onDegradationChange(HealthReport report) {}

@@ -53,6 +53,7 @@ final class HealthMonitor {
             .setRoundTripMicros(roundTrips.computeObservedMicros())
             .setSyncMicros(syncWait.getMeanMicros())
             .setCpuContentionPercent(environment.getCpuContentionPercent())
+            .setCpu(environment.getCpuReport())
             .setDiskWaitMicros(TimeUnit.NANOSECONDS.toMicros(diskWaitNanos))
             .setHasLostEntries(environment.hasLostEntries())
             .setWorkerCount(workers.countReachableWorkers());

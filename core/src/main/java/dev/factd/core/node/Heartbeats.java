@@ -54,6 +54,7 @@ final class Heartbeats {
             .setHealth(member.health.getReport())
             .setStableRevision(member.getEvidence().getRevision());
     member.diskTrusts.fillHeartbeat(heartbeat);
+    member.balancer.fillHeartbeat(heartbeat);
     member.layoutExchange.fillHeartbeat(heartbeat, member.getLayout());
     addLeadership(heartbeat, member.root.getLeadership(), false);
     boolean isBacklogFull =

@@ -91,7 +91,7 @@ final class LeadershipHandover {
    * A successor starts the scan for stale facts again, and is often slowed by it, so handovers
    * during scans could keep every leader from reaching the end.
    */
-  private static void transferAfterScan(ShardReplica replica, List<Integer> successors) {
+  static void transferAfterScan(ShardReplica replica, List<Integer> successors) {
     replica.runAsLeader(
         leader -> {
           if (!leader.getRepairs().getFinder().isScanning()) {
@@ -113,7 +113,9 @@ final class LeadershipHandover {
         voters -> member.root.getGroup().transferLeadership(voters));
   }
 
-  /** Prefers the eligible voters that lead the fewest groups. */
+  /**
+   * Prefers the eligible voters that have their indexes, and lead few groups for their capacity.
+   */
   private void transferGroup(
       @Nullable Leadership leadership, IntPredicate isEligible, Consumer<List<Integer>> transfer) {
     if (leadership == null) {
@@ -125,15 +127,21 @@ final class LeadershipHandover {
             .filter(listDesiredVoters(leadership.getGroupId())::contains)
             .filter(voter -> voter != member.getConfig().nodeId() && isEligible.test(voter))
             .sorted(
-                Comparator.comparingInt(
-                    voter ->
-                        member.directory.getLeadershipCount(voter)
-                            + transferCounts.getOrDefault(voter, 0)))
+                Comparator.comparing(
+                        (Integer voter) -> member.directory.getHeartbeat(voter).getIsIndexing())
+                    .thenComparingDouble(this::computeCostOfSuccessor))
             .toList();
     if (!successors.isEmpty()) {
       transferCounts.merge(successors.getFirst(), 1, Integer::sum);
       transfer.accept(successors);
     }
+  }
+
+  private double computeCostOfSuccessor(int nodeId) {
+    return (member.directory.getLeadershipCount(nodeId)
+            + transferCounts.getOrDefault(nodeId, 0)
+            + 1)
+        / member.balancer.estimateCapacity(nodeId);
   }
 
   private List<Integer> listDesiredVoters(int groupId) {

@@ -50,7 +50,6 @@ import org.jspecify.annotations.Nullable;
 final class Member implements ShardHost, RootListener {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int TICKS_PER_BALANCING = 100;
 
   final LocalShards shards = new LocalShards();
   final EventLoop loop;
@@ -68,6 +67,7 @@ final class Member implements ShardHost, RootListener {
   private final InputCopies inputCopies;
   final InputFetcher inputFetcher;
   final HealthMonitor health;
+  final LeaderBalancer balancer;
   final LayoutExchange layoutExchange;
   final ReplicaManager replicas;
   final DiskTrusts diskTrusts;
@@ -84,7 +84,6 @@ final class Member implements ShardHost, RootListener {
   private volatile boolean isRemoved;
   private boolean hasOpenedShards;
   private boolean isStopping;
-  private long tickCount;
   private long nextHeartbeatNanos;
 
   Member(NodeConfig config, Environment environment, SplittableRandom random) {
@@ -128,13 +127,13 @@ final class Member implements ShardHost, RootListener {
     this.rollouts = new RolloutDriver(root, loop, new ClusterCalls(this)::callAllShards);
     this.heartbeats = new Heartbeats(this, router, failureDetector, random.nextLong());
     this.health = new HealthMonitor(this, environment, router);
+    this.balancer = new LeaderBalancer(this, environment);
     this.voterStatus =
         new VoterStatus(
             config.nodeId(), directory, shards, id -> failureDetector.getHealth(id).isSilent());
     this.diskTrusts = new DiskTrusts(this);
     this.controller = new LayoutController(root, directory, failureDetector, memory.reports);
-    this.replicas =
-        new ReplicaManager(this, environment, shards, directory, this::getLayout, random);
+    this.replicas = new ReplicaManager(this, environment, shards, this::getLayout, random);
     this.lookups =
         new LookupService(
             new LookupHost(
@@ -258,15 +257,13 @@ final class Member implements ShardHost, RootListener {
       nextHeartbeatNanos +=
           (latenessNanos / HEARTBEAT_INTERVAL_NANOS + 1) * HEARTBEAT_INTERVAL_NANOS;
       health.tick();
+      balancer.tick();
       memory.tick();
       root.selectRelay(config.nodeId(), environment.getRelayFanout());
       heartbeats.sendPeriodicHeartbeat();
       controller.tick();
       diskTrusts.tick();
       replicas.advanceMoves(failureDetector.createDemotionPolicy(layout, layout.getReplicaCount()));
-    }
-    if (++tickCount % TICKS_PER_BALANCING == 0) {
-      replicas.balanceLeaders();
     }
     loop.schedule(TICK_NANOS, this::tick);
   }

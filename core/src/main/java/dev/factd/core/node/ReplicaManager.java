@@ -18,18 +18,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Makes this node's shard replicas, and the groups that it leads, follow the layout. Node loop. */
 final class ReplicaManager {
-  private static final long HEALTHY_BEFORE_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(3);
-
   private final int nodeId;
   private final ShardHost host;
   private final Environment environment;
   private final LocalShards shards;
-  private final LeaderDirectory directory;
   private final Supplier<ClusterLayout> layoutSupplier;
   private final SplittableRandom random;
 
@@ -44,14 +40,12 @@ final class ReplicaManager {
       ShardHost host,
       Environment environment,
       LocalShards shards,
-      LeaderDirectory directory,
       Supplier<ClusterLayout> layoutSupplier,
       SplittableRandom random) {
     this.nodeId = host.getConfig().nodeId();
     this.host = host;
     this.environment = environment;
     this.shards = shards;
-    this.directory = directory;
     this.layoutSupplier = layoutSupplier;
     this.random = random;
   }
@@ -191,23 +185,6 @@ final class ReplicaManager {
           || !Collections.disjoint(leadership.getVotersList(), demotions.silentNodeIds())
           || !replica.getMembers().equals(new Members(placement.getReplicasList(), List.of()))) {
         replica.followPlacement(() -> layoutSupplier.get().getShards(shard), demotions);
-      }
-    }
-  }
-
-  /** Returns each shard's leadership to its preferred replica once that node is healthy. */
-  void balanceLeaders() {
-    ClusterLayout layout = layoutSupplier.get();
-    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
-      ShardReplica replica = shards.getReplica(shard);
-      int preferred = layout.getShards(shard).getReplicas(0);
-      if (replica != null
-          && preferred != nodeId
-          && !Layouts.isMoving(layout.getShards(shard))
-          && !layout.getLeavingNodesList().contains(preferred)
-          && !directory.getHeartbeat(preferred).getIsIndexing()
-          && directory.getHealthyNanos(preferred) > HEALTHY_BEFORE_TRANSFER_NANOS) {
-        replica.transferLeadershipIfIdle(preferred);
       }
     }
   }

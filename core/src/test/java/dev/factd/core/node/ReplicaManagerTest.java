@@ -10,7 +10,6 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.api.NoticeLog;
 import dev.factd.core.root.EvidenceTable;
-import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.TestEvidence;
 import dev.factd.core.shard.ShardHost;
 import dev.factd.core.wire.ClusterLayout;
@@ -64,12 +63,7 @@ class ReplicaManagerTest {
             Environment.class,
             Map.of("getShardLoop", loop, "getConsensusFactory", createRecordingFactory()));
     return new ReplicaManager(
-        host,
-        environment,
-        localShards,
-        new LeaderDirectory(loop),
-        () -> layout,
-        new SplittableRandom(1));
+        host, environment, localShards, () -> layout, new SplittableRandom(1));
   }
 
   @Test

@@ -1,13 +1,17 @@
 package dev.factd.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.factd.core.wire.CpuReport;
+import dev.factd.server.runtime.SpeedEstimator.Sample;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Measures how much CPU time other processes take from this node. Pings do not show that, because
- * the scheduler prefers a thread that has slept. Thread-safe. See journal/bugs/r18-busy-node.md.
+ * Measures how much CPU time its host and other processes take from this node. Pings do not show
+ * that, because the scheduler prefers a thread that has slept. Thread-safe. See
+ * journal/bugs/r18-busy-node.md.
  */
 final class CpuMonitor {
   private static final long SAMPLE_INTERVAL_MILLIS = 250;
@@ -18,21 +22,62 @@ final class CpuMonitor {
   /** Nodes on one machine sample at different times, and must not differ because of that. */
   private static final int AVERAGED_SAMPLE_COUNT = 8;
 
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final EventLoops loops;
+  private final SpeedEstimator estimator = new SpeedEstimator();
+  private @Nullable Sample lastTotals;
+  private volatile CpuReport report = CpuReport.getDefaultInstance();
   private double contentionPercent;
 
   /** Samples on a thread of its own, because a sample reads files. */
-  CpuMonitor() {
-    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  CpuMonitor(EventLoops loops) {
+    this.loops = loops;
     var _ =
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().daemon().name("cpu-monitor").factory())
             .scheduleWithFixedDelay(
-                () ->
-                    addSample(
-                        computeContentionPercent(system.getCpuLoad(), system.getProcessCpuLoad())),
+                this::takeSample,
                 SAMPLE_INTERVAL_MILLIS,
                 SAMPLE_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
+  }
+
+  private void takeSample() {
+    addSample(computeContentionPercent(system.getCpuLoad(), system.getProcessCpuLoad()));
+    Sample totals = readTotals();
+    if (lastTotals != null) {
+      report = estimator.addSample(totals.subtract(lastTotals));
+    }
+    lastTotals = totals;
+  }
+
+  private Sample readTotals() {
+    long shardCpuNanos = 0;
+    long shardBusyNanos = 0;
+    long nodeBusyNanos = 0;
+    for (var started : loops.getShardThreads().listStartedThreads()) {
+      LoopThread thread = (LoopThread) started;
+      long busyNanos = thread.getBusyNanos();
+      if (thread.equals(loops.getNodeIoLoop())) {
+        nodeBusyNanos = busyNanos;
+      } else if (busyNanos > 0 && !thread.isShuttingDown()) {
+        shardBusyNanos += busyNanos;
+        shardCpuNanos +=
+            ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadProperties().id());
+      }
+    }
+    return new Sample(
+        System.nanoTime(),
+        CpuTimes.read(),
+        system.getProcessCpuTime(),
+        shardCpuNanos,
+        shardBusyNanos,
+        nodeBusyNanos);
+  }
+
+  CpuReport getReport() {
+    return report;
   }
 
   private synchronized void addSample(int percent) {

@@ -1,5 +1,6 @@
 package dev.factd.server.runtime;
 
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -13,7 +14,9 @@ import dev.factd.core.placement.PeerFilter;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.CpuReport;
 import dev.factd.core.wire.HealthReport;
+import dev.factd.core.wire.LeaderMove;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.protocol.Degradation;
@@ -63,7 +66,7 @@ public final class ServerEnvironment implements Environment {
   private final Path scratchDirectory;
   private final int relayFanout;
   private final MemoryMonitor memoryMonitor = new MemoryMonitor();
-  private final CpuMonitor cpuMonitor = new CpuMonitor();
+  private final CpuMonitor cpuMonitor;
   private final AtomicLong noticeLogCount = new AtomicLong();
   private final AtomicLong freeNoticeBufferBytes =
       new AtomicLong(Runtime.getRuntime().maxMemory() / 32);
@@ -85,6 +88,7 @@ public final class ServerEnvironment implements Environment {
     this.peerFilter = new PeerFilter(survivorIds, layoutFile.getLoadedLayout());
     this.removalHandler = removalHandler;
     this.loops = loops;
+    this.cpuMonitor = new CpuMonitor(loops);
     this.transport = transport;
     transport.setGroupThreads(loops.getShardThreads());
     this.consensus = consensus;
@@ -225,6 +229,27 @@ public final class ServerEnvironment implements Environment {
   @Override
   public int getCpuContentionPercent() {
     return cpuMonitor.getContentionPercent();
+  }
+
+  @Override
+  public CpuReport getCpuReport() {
+    return cpuMonitor.getReport();
+  }
+
+  @Override
+  public void onLeaderMoves(List<LeaderMove> moves, String inputs) {
+    LOG.info(
+        "{}: {}. Leaderships and lost CPU time by node: {}",
+        moves.getFirst().getIsReturn()
+            ? "Shards return to their preferred leaders when idle"
+            : "Shards move to less loaded leaders",
+        moves.stream()
+            .map(
+                move ->
+                    "%s from node %s to %s"
+                        .formatted(move.getShard(), move.getSourceId(), move.getDestinationId()))
+            .collect(joining(", ")),
+        inputs);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.CpuReport;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.protocol.Limits;
@@ -51,6 +52,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private final NodeApi recordingApi;
   private List<Integer> peerIds = List.of();
   private OptionalLong diskStallNanos = OptionalLong.empty();
+  private CpuReport cpuReport = CpuReport.getDefaultInstance();
 
   // The replica that this run opened. It is kept after a removed node has destroyed it.
   private @Nullable Replica rootReplica;
@@ -134,6 +136,16 @@ public final class SimulatedNode implements Environment, NodeProbe {
 
   public void endDiskStall() {
     diskStallNanos = OptionalLong.empty();
+  }
+
+  /** Makes the node report this load. Its loops are not affected. */
+  public void setCpuReport(CpuReport report) {
+    cpuReport = report;
+  }
+
+  @Override
+  public CpuReport getCpuReport() {
+    return cpuReport;
   }
 
   @Override

@@ -1,0 +1,186 @@
+package dev.factd.core.node;
+
+import dev.factd.core.api.Environment;
+import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.LeaderPlanner;
+import dev.factd.core.placement.LeaderPlanner.NodeLoad;
+import dev.factd.core.placement.LeaderPlanner.ShardLeadership;
+import dev.factd.core.root.LeaderDirectory;
+import dev.factd.core.shard.ShardReplica;
+import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.CpuReport;
+import dev.factd.core.wire.Heartbeat;
+import dev.factd.core.wire.LeaderMove;
+import dev.factd.core.wire.Leadership;
+import dev.factd.core.wire.Placement;
+import dev.factd.protocol.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Moves shard leaderships between healthy nodes. The root leader plans the moves and lists them in
+ * its heartbeats, and each shard's leader makes its own. Runs on the node loop.
+ */
+final class LeaderBalancer {
+  private static final long HEALTHY_BEFORE_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final int TICKS_PER_PLAN = 5;
+
+  /** The transfers of one plan end, and reach the directory, before the next plan counts them. */
+  private static final int TICKS_PER_UNLOADING = 15;
+
+  private static final int MIN_REPORTED_BACKLOG_COUNT = 2_000;
+  private static final double MIN_SPEED = 0.1;
+
+  private final Member member;
+  private final Environment environment;
+  private final LeaderDirectory directory;
+  private List<LeaderMove> plannedMoves = List.of();
+  private int remainingTickCount;
+
+  LeaderBalancer(Member member, Environment environment) {
+    this.member = member;
+    this.environment = environment;
+    this.directory = member.directory;
+  }
+
+  void fillHeartbeat(Heartbeat.Builder heartbeat) {
+    if (isPlanShared()) {
+      heartbeat.addAllLeaderMoves(plannedMoves);
+      for (ShardReplica replica : member.shards.getReplicas()) {
+        int backlogCount = replica.getBacklogCount();
+        if (backlogCount >= MIN_REPORTED_BACKLOG_COUNT) {
+          heartbeat.putBacklogCounts(replica.getShard(), backlogCount);
+        }
+      }
+    }
+  }
+
+  /** Call before each periodic heartbeat. */
+  void tick() {
+    if (isPlanShared() && member.root.getLeadership() == null) {
+      plannedMoves = List.of();
+    } else if (--remainingTickCount <= 0) {
+      planMoves();
+    }
+    List<LeaderMove> moves =
+        isPlanShared()
+            ? directory
+                .getHeartbeat(directory.getLeaderId(LeaderDirectory.ROOT_GROUP))
+                .getLeaderMovesList()
+            : plannedMoves;
+    moves.forEach(this::startMove);
+  }
+
+  /**
+   * A node of feature level 0 returns every shard to its preferred leader. Beside such nodes, each
+   * node plans only returns, for itself.
+   */
+  private boolean isPlanShared() {
+    return member.getLayout().getFeatureLevel() > 0;
+  }
+
+  private void planMoves() {
+    ClusterLayout layout = member.getLayout();
+    Map<Integer, NodeLoad> nodes = new TreeMap<>();
+    for (NodeInfo node : layout.getNodesList()) {
+      nodes.put(node.getId(), describeNode(node));
+    }
+    List<ShardLeadership> leaderships = new ArrayList<>();
+    for (int shard = 0; shard < layout.getShardsCount(); shard++) {
+      int groupId = LeaderDirectory.getGroupId(shard);
+      int leaderId = directory.getLeaderId(groupId);
+      Leadership leadership = directory.getLeadership(groupId);
+      Placement placement = layout.getShards(shard);
+      if (leadership != null && nodes.containsKey(leaderId)) {
+        List<Integer> candidateIds =
+            placement.getReplicasList().stream()
+                .filter(id -> !Layouts.isMoving(placement))
+                .filter(leadership.getVotersList()::contains)
+                .toList();
+        leaderships.add(
+            new ShardLeadership(
+                shard,
+                leaderId,
+                placement.getReplicas(0),
+                candidateIds,
+                directory.getHeartbeat(leaderId).getBacklogCountsOrDefault(shard, 0)));
+      }
+    }
+    List<LeaderMove> moves = LeaderPlanner.planMoves(nodes, leaderships);
+    if (!moves.isEmpty() && !moves.equals(plannedMoves) && isPlanShared()) {
+      environment.onLeaderMoves(moves, describeInputs(nodes));
+    }
+    plannedMoves = moves;
+    remainingTickCount =
+        moves.stream().allMatch(LeaderMove::getIsReturn) ? TICKS_PER_PLAN : TICKS_PER_UNLOADING;
+  }
+
+  /**
+   * Capacity falls faster than speed, because the node's work as a follower and for clients does
+   * not move. On separate servers it was about the square. See journal/leader-balance.md.
+   */
+  double estimateCapacity(int nodeId) {
+    double speed = Math.max(MIN_SPEED, 1 - getCpuReport(nodeId).getLostPercent() / 100.0);
+    return speed * speed;
+  }
+
+  private CpuReport getCpuReport(int nodeId) {
+    return isPlanShared()
+        ? directory.getHeartbeat(nodeId).getHealth().getCpu()
+        : CpuReport.getDefaultInstance();
+  }
+
+  private NodeLoad describeNode(NodeInfo node) {
+    int nodeId = node.getId();
+    CpuReport cpu = getCpuReport(nodeId);
+    boolean isBusyRootLeader =
+        nodeId == member.getConfig().nodeId() && cpu.getIsNodeThreadSaturated();
+    String host = node.getPeerAddress().substring(0, node.getPeerAddress().lastIndexOf(':') + 1);
+    return new NodeLoad(
+        estimateCapacity(nodeId),
+        isBusyRootLeader ? 1 : 0,
+        cpu.getAreShardThreadsBusy(),
+        acceptsLeaderships(nodeId),
+        host + cpu.getCpuSetHash());
+  }
+
+  private boolean acceptsLeaderships(int nodeId) {
+    return !member.getLayout().getLeavingNodesList().contains(nodeId)
+        && !directory.getHeartbeat(nodeId).getIsIndexing()
+        && directory.getHealthyNanos(nodeId) > HEALTHY_BEFORE_TRANSFER_NANOS;
+  }
+
+  private String describeInputs(Map<Integer, NodeLoad> nodes) {
+    List<String> descriptions = new ArrayList<>();
+    nodes.forEach(
+        (nodeId, node) ->
+            descriptions.add(
+                "%s: %s groups, backlogs %s, %s%% lost%s%s"
+                    .formatted(
+                        nodeId,
+                        directory.getLeadershipCount(nodeId),
+                        directory.getHeartbeat(nodeId).getBacklogCountsMap().values(),
+                        getCpuReport(nodeId).getLostPercent(),
+                        node.isBusy() ? ", busy" : "",
+                        node.acceptsLeaderships() ? "" : ", unavailable")));
+    return String.join("; ", descriptions);
+  }
+
+  private void startMove(LeaderMove move) {
+    ShardReplica replica = member.shards.getReplica(move.getShard());
+    int destinationId = move.getDestinationId();
+    if (replica == null
+        || move.getSourceId() != member.getConfig().nodeId()
+        || !acceptsLeaderships(destinationId)) {
+      return;
+    }
+    if (move.getIsReturn()) {
+      replica.transferLeadershipIfIdle(destinationId);
+    } else {
+      LeadershipHandover.transferAfterScan(replica, List.of(destinationId));
+    }
+  }
+}
