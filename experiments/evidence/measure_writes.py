@@ -3,8 +3,9 @@
 
 Usage: measure_writes.py FACTD NODE_COUNT SHARD_COUNT PHASE...
 
-A phase is bulk=RECORDS, single=WRITES, fenced=WRITES, staged=ROWS, wait=SECONDS, idle=SECONDS, memory or restart. For
-each node, it prints the CPU microseconds of each group of threads for one record. FACTD_BASE_PORT selects the ports.
+A phase is bulk=RECORDS, single=WRITES, fenced=WRITES, staged=ROWS, offer=WRITES_PER_SECOND, wait=SECONDS,
+idle=SECONDS, memory or restart. For each node, it prints the CPU microseconds of each group of threads for one record.
+FACTD_BASE_PORT selects the ports.
 """
 
 import collections
@@ -73,6 +74,9 @@ def run_load(phase: str, load: subprocess.Popen[str], nodes: list[subprocess.Pop
     assert load.stdin and load.stdout
     before = [read_thread_nanos(node.pid) for node in nodes]
     print(phase.replace("=", " "), file=load.stdin, flush=True)
+    if phase.startswith("offer"):
+        print(f"{phase}: {load.stdout.readline().strip()}", flush=True)
+        return
     seconds, failure_count = load.stdout.readline().split()
     count = int(phase.split("=")[1])
     if phase.startswith("staged"):

@@ -35,6 +35,16 @@ public final class Admission {
     }
   }
 
+  /** Throws OVERLOADED within the last quarter of the limit, which is left to other clients. */
+  public void checkReserve() {
+    long maxAmount = limit.getAsLong() / 4 * 3;
+    if (used.get() > maxAmount) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_OVERLOADED,
+          "the client has a backlog, and the node has " + maxAmount + " " + unit + " in progress");
+    }
+  }
+
   /** Acquires the bytes that a request takes, and returns their number. */
   public long acquireRequest(Message request) {
     long byteCount = DecodedSizes.estimateBytes(request) + REQUEST_OVERHEAD_BYTES;

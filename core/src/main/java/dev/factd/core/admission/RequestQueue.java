@@ -5,7 +5,6 @@ import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.protocol.ErrorCode;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,14 +17,22 @@ import org.jspecify.annotations.Nullable;
  * nothing and can still be refused or cancelled. Only a window of requests proceeds to the loops
  * and logs that barriers, heartbeats and commits also use.
  *
- * <p>Those stages work in arrival order. So a request leaves the window when it or a later one
- * completes: it then waits for something other than capacity. Thread-safe.
+ * <p>Clients get equal shares of that {@link RequestWindow}. A <em>light</em> client, which has
+ * little in it and nothing queued, does not wait for room. Only a client with at least the mean
+ * backlog is refused. Thread-safe.
  */
 public final class RequestQueue {
   static final int TIMEOUT_SECONDS = 10;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** All requests without a client id count as those of one client. */
+  private static final long ANONYMOUS_CLIENT_ID = 0;
+
+  /** A light client has at most the window's cost divided by this. */
+  private static final int LIGHT_CLIENT_DIVISOR = 64;
+
   private record Request<T>(
+      long clientId,
       long cost,
       long arrivalNanos,
       Cancellation cancellation,
@@ -34,19 +41,21 @@ public final class RequestQueue {
 
   private final EventLoop loop;
   private final long windowCost;
+  private final long lightCost;
   private final @Nullable Supplier<CompletableFuture<?>> probe;
   private final RequestException timeoutError;
 
   // Guarded by this.
-  private final ArrayDeque<Request<?>> queue = new ArrayDeque<>();
+  private final FairQueue<Request<?>> queue;
+  private final RequestWindow window = new RequestWindow();
+  // The handlers and refusals that are due. They run on the loop, without the lock.
+  private List<Runnable> actions = new ArrayList<>();
   private final DelayLimit delayLimit;
-  private long queuedCost;
 
-  // Only the loop uses these. Invariant: completedCost <= startedCost.
+  // Only the loop uses these.
   private final CoalescedTask startTask;
   private final CoalescedTask tickTask;
-  private long startedCost;
-  private long completedCost;
+  private final ScanPacer scanPacer;
   private boolean isProbing;
 
   /**
@@ -61,6 +70,9 @@ public final class RequestQueue {
     this.loop = loop;
     this.windowCost = windowCost;
     this.probe = probe;
+    lightCost = Math.ceilDiv(windowCost, LIGHT_CLIENT_DIVISOR);
+    queue = new FairQueue<>(lightCost, Request::cost);
+    scanPacer = new ScanPacer(loop.getNanoTime());
     delayLimit = new DelayLimit(subject, 2 * windowCost);
     timeoutError =
         new RequestException(
@@ -74,73 +86,121 @@ public final class RequestQueue {
     tickTask = new CoalescedTask(loop, this::tick);
   }
 
-  /** Throws OVERLOADED if the queue is over its {@link DelayLimit}. */
-  public synchronized <T> CompletableFuture<T> submitRequest(
+  /** Submits a request that has no client id. */
+  public <T> CompletableFuture<T> submitRequest(
       long cost, Cancellation cancellation, Supplier<CompletableFuture<T>> handler) {
-    long now = loop.getNanoTime();
-    Request<?> oldest = queue.peek();
-    delayLimit.checkQueue(queuedCost, oldest == null ? now : oldest.arrivalNanos, now);
-    Request<T> request = new Request<>(cost, now, cancellation, handler, new CompletableFuture<>());
-    queue.add(request);
-    queuedCost += cost;
-    if (oldest == null) {
+    return submitRequest(ANONYMOUS_CLIENT_ID, cost, cancellation, handler);
+  }
+
+  /** Throws what {@link #checkDelay} throws. */
+  public synchronized <T> CompletableFuture<T> submitRequest(
+      long clientId, long cost, Cancellation cancellation, Supplier<CompletableFuture<T>> handler) {
+    checkDelay(clientId, cost);
+    Request<T> request =
+        new Request<>(
+            clientId, cost, loop.getNanoTime(), cancellation, handler, new CompletableFuture<>());
+    boolean isLight =
+        isWindowFull()
+            && queue.getClientCost(clientId) == 0
+            && window.getClientCost(clientId) + cost < lightCost
+            && !cancellation.isCancelled()
+            && window.getTotalCost() < 2 * windowCost;
+    if (isLight ? actions.isEmpty() : queue.isEmpty()) {
       loop.execute(this::startRequests);
     }
+    if (isLight) {
+      addStartAction(request);
+    } else {
+      queue.addItem(clientId, request);
+    }
     return request.result;
+  }
+
+  /**
+   * Throws OVERLOADED if the queue is over its {@link DelayLimit}, and {@code cost} would give the
+   * client at least the mean backlog.
+   */
+  public synchronized void checkDelay(long clientId, long cost) {
+    if ((queue.getClientCost(clientId) + cost) * queue.getClientCount() >= queue.getTotalCost()) {
+      long now = loop.getNanoTime();
+      Request<?> oldest = queue.peekOldestItem(clientId);
+      delayLimit.checkQueue(queue.getTotalCost(), oldest == null ? now : oldest.arrivalNanos, now);
+    }
+  }
+
+  /** Whether requests of {@code clientId} wait for room in the window. */
+  public synchronized boolean hasBacklog(long clientId) {
+    return isWindowFull() && queue.getClientCost(clientId) >= lightCost;
   }
 
   private void startRequests() {
     takeActions().forEach(Runnable::run);
   }
 
-  /** Returns the handlers and refusals that are due, which must run without the lock. */
   private synchronized List<Runnable> takeActions() {
-    long cutoffNanos = loop.getNanoTime() - TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
-    List<Runnable> actions = new ArrayList<>();
     while (!queue.isEmpty()) {
-      Request<?> request = queue.element();
-      if (cutoffNanos - request.arrivalNanos > 0 || request.cancellation.isCancelled()) {
-        actions.add(() -> request.result.completeExceptionally(timeoutError));
-      } else if (isWindowFull()) {
-        tickTask.scheduleRun(TICK_NANOS);
-        break;
-      } else {
-        startedCost += request.cost;
-        long endCost = startedCost;
-        actions.add(() -> startRequest(request, endCost));
+      Request<?> request = queue.peekItem();
+      if (!failIfExpired(request)) {
+        if (isWindowFull()) {
+          tickTask.scheduleRun(TICK_NANOS);
+          break;
+        }
+        addStartAction(request);
       }
-      queuedCost -= queue.remove().cost;
+      queue.removeItem();
     }
-    return actions;
+    List<Runnable> dueActions = actions;
+    actions = new ArrayList<>();
+    return dueActions;
+  }
+
+  private boolean failIfExpired(Request<?> request) {
+    boolean isExpired =
+        loop.getNanoTime() - request.arrivalNanos > TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS)
+            || request.cancellation.isCancelled();
+    if (isExpired) {
+      actions.add(() -> request.result.completeExceptionally(timeoutError));
+    }
+    return isExpired;
   }
 
   private boolean isWindowFull() {
-    return startedCost - completedCost >= windowCost;
+    return window.getTotalCost() >= windowCost;
   }
 
-  private <T> void startRequest(Request<T> request, long endCost) {
-    Handlers.runHandler(request.handler, () -> advanceWindow(endCost), request.result);
+  private <T> void addStartAction(Request<T> request) {
+    Runnable completion = window.addRequest(request.clientId, request.cost);
+    actions.add(
+        () ->
+            Handlers.runHandler(request.handler, () -> advanceWindow(completion), request.result));
   }
 
   /** The futures of handlers and probes complete on the loop. */
-  private void advanceWindow(long endCost) {
+  private synchronized void advanceWindow(Runnable completion) {
     if (isWindowFull()) {
       startTask.queueRun();
     }
-    completedCost = Math.max(completedCost, endCost);
+    completion.run();
   }
 
   private void tick() {
-    if (probe != null && !isProbing && isWindowFull()) {
+    Runnable completion;
+    synchronized (this) {
+      if (scanPacer.tryStartScan(queue.getClientCount(), loop.getNanoTime())) {
+        queue.removeOldestItemsIf(this::failIfExpired);
+      }
+      completion =
+          probe != null && !isProbing && isWindowFull() ? window.createTotalCompletion() : null;
+    }
+    if (probe != null && completion != null) {
       isProbing = true;
-      long endCost = startedCost;
       var _ =
           probe
               .get()
               .whenComplete(
                   (_, _) -> {
                     isProbing = false;
-                    advanceWindow(endCost);
+                    advanceWindow(completion);
                   });
     }
     startRequests();

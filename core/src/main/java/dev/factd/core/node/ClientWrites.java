@@ -37,6 +37,8 @@ import java.util.function.Supplier;
 final class ClientWrites {
   // A write costs the node loops about as much as 3 of its changes do.
   private static final int WRITE_COST = 3;
+  // The window then holds at most 16 MiB, which is half of the smallest limit of request bytes.
+  private static final int BYTES_PER_COST = 256;
   // 16,384 single writes: 100,000 a second in a large cluster, where each may take 150 ms.
   private static final int WINDOW_COST = 65_536;
   // The records of a batch stay in the cache from their prefetch to their admission.
@@ -99,16 +101,22 @@ final class ClientWrites {
   void submitEvidenceWrites(
       List<WriteRequest> requests, Cancellation cancellation, Consumer<WriteResponses> sink) {
     for (int start = 0, end = 0; start < requests.size(); start = end) {
+      long clientId = requests.get(start).getId().getClientId();
       long cost = 0;
-      for (; end < requests.size() && cost < BATCH_COST; end++) {
-        cost += WRITE_COST + requests.get(end).getChangesCount();
+      for (;
+          end < requests.size()
+              && cost < BATCH_COST
+              && requests.get(end).getId().getClientId() == clientId;
+          end++) {
+        cost += computeCost(requests.get(end));
       }
-      WriteBatch batch = admitBatch(requests.subList(start, end), cancellation, sink);
+      WriteBatch batch = admitBatch(requests.subList(start, end), cost, cancellation, sink);
       try {
         if (!batch.isEmpty()) {
           var _ =
               queue
-                  .submitRequest(cost, cancellation, () -> batch.startWrites(this::appendWrite))
+                  .submitRequest(
+                      clientId, cost, cancellation, () -> batch.startWrites(this::appendWrite))
                   .exceptionally(
                       error -> {
                         batch.refuseWrites((RequestException) error);
@@ -121,13 +129,40 @@ final class ClientWrites {
     }
   }
 
+  private static long computeCost(WriteRequest request) {
+    return (long) WRITE_COST
+        + request.getChangesCount()
+        + request.getSerializedSize() / BYTES_PER_COST;
+  }
+
+  /** Throws OVERLOADED for a client whose backlog would take the room of other clients. */
+  private void checkBacklog(long clientId, long cost) {
+    queue.checkDelay(clientId, cost);
+    if (queue.hasBacklog(clientId)) {
+      admission.checkReserve();
+    }
+  }
+
+  /** {@code requests} have one client, and the total {@code cost}. */
   private WriteBatch admitBatch(
-      List<WriteRequest> requests, Cancellation cancellation, Consumer<WriteResponses> sink) {
+      List<WriteRequest> requests,
+      long cost,
+      Cancellation cancellation,
+      Consumer<WriteResponses> sink) {
     int nodeId = member.getConfig().nodeId();
     WriteBatch batch = new WriteBatch(nodeId, member.loop, cancellation, this::releaseWrites, sink);
+    WriteResponses.Builder refusals = WriteResponses.newBuilder();
+    try {
+      checkBacklog(requests.getFirst().getId().getClientId(), cost);
+    } catch (RequestException e) {
+      for (WriteRequest request : requests) {
+        refusals.addResponses(WriteBatch.createRefusal(nodeId, request.getId().getSequence(), e));
+      }
+      sink.accept(refusals.build());
+      return batch;
+    }
     List<LoggedWrite> writes = requests.stream().map(FlatChange::encodeWrite).toList();
     prefetchRecords(writes);
-    WriteResponses.Builder refusals = WriteResponses.newBuilder();
     for (int index = 0; index < requests.size(); index++) {
       WriteRequest request = requests.get(index);
       long requestBytes = 0;
@@ -177,7 +212,7 @@ final class ClientWrites {
             .map(Change::getRedefineFact)
             .toList();
     if (definitions.isEmpty()) {
-      return queueWrite(write, cancellation);
+      return queueWrite(request, write, cancellation);
     }
     List<String> redefinedKeys = definitions.stream().map(Definition::getKey).toList();
     return definitionLimits
@@ -186,7 +221,7 @@ final class ClientWrites {
         .thenCompose(
             collisions ->
                 collisions.isEmpty()
-                    ? queueWrite(write, cancellation)
+                    ? queueWrite(request, write, cancellation)
                         .thenCompose(response -> confirmRedefinitions(redefinedKeys, response))
                     : CompletableFuture.completedFuture(
                         createRefusal(request, collisions.getFirst())));
@@ -257,11 +292,12 @@ final class ClientWrites {
   }
 
   private CompletableFuture<WriteResponse> queueWrite(
-      LoggedWrite write, Cancellation cancellation) {
+      WriteRequest request, LoggedWrite write, Cancellation cancellation) {
+    long clientId = request.getId().getClientId();
+    long cost = computeCost(request);
+    checkBacklog(clientId, cost);
     return queue.submitRequest(
-        WRITE_COST + write.getKeyHashesCount(),
-        cancellation,
-        () -> appendWrite(write, cancellation));
+        clientId, cost, cancellation, () -> appendWrite(write, cancellation));
   }
 
   /** Runs on the node loop. */

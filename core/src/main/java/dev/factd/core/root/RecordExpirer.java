@@ -82,9 +82,7 @@ final class RecordExpirer {
     }
   }
 
-  /** Queues the record's held writes. If one of them renews it, the expiry has no effect. */
   private Expiry prepareExpiry(long hash) {
-    leader.coalescer.publishHeldWrites(hash);
     long writtenRevision = Objects.requireNonNull(table.getRecord(hash)).writtenRevision();
     return Expiry.newBuilder().setKeyHash(hash).setWrittenRevision(writtenRevision).build();
   }

@@ -35,6 +35,7 @@ final class RootLeader {
   final WriteCoalescer coalescer;
   final RecordExpirer expirer;
   private final WriteSequencer sequencer;
+  private final WriteBacklog backlog;
   private final LogClock clock;
   private final ConsensusGroup group;
   private final EventLoop loop;
@@ -51,6 +52,7 @@ final class RootLeader {
   private long flushedNanos;
   // The difference of the last entry's two stamps.
   private long loggedOffsetMillis;
+  private boolean isFlushing;
   private boolean isStopped;
 
   RootLeader(
@@ -70,7 +72,8 @@ final class RootLeader {
     this.flush = new CoalescedTask(loop, this::flushEntry);
     this.flushTimer = new CoalescedTask(loop, this::queueFlush);
     this.coalescer = new WriteCoalescer(loop, state, this::addWrites);
-    this.sequencer = new WriteSequencer(state::hasResult, coalescer::submitWrite);
+    this.sequencer = new WriteSequencer(state::hasResult, this::queueWrite);
+    this.backlog = new WriteBacklog(coalescer::submitWrite);
     this.expirer = new RecordExpirer(this, table);
   }
 
@@ -81,9 +84,22 @@ final class RootLeader {
 
   /** Drops the write under overload: its origin bounds its own queue, and sends it again. */
   void submitWrite(LoggedWrite write) {
-    if (unsentBytes < MAX_QUEUED_BYTES) {
+    if (unsentBytes + backlog.getByteCount() < MAX_QUEUED_BYTES) {
       sequencer.submitWrite(write);
     }
+  }
+
+  /** Half of the next entry is filled in arrival order, and the rest in equal shares. */
+  private void queueWrite(LoggedWrite write) {
+    if (backlog.isEmpty() && unsentBytes < getMaxEntryBytes() / 2) {
+      coalescer.submitWrite(write);
+    } else {
+      backlog.addWrite(write);
+    }
+  }
+
+  private long getMaxEntryBytes() {
+    return pacing.getRootWindowBytes() / 2;
   }
 
   void appendEntry(RootEntry next) {
@@ -155,6 +171,12 @@ final class RootLeader {
   }
 
   void addExpiries(List<Expiry> expiries) {
+    backlog.runAfterBacklog(() -> queueExpiries(expiries));
+  }
+
+  /** The held writes of a record go first. If one of them renews it, the expiry has no effect. */
+  private void queueExpiries(List<Expiry> expiries) {
+    expiries.forEach(expiry -> coalescer.publishHeldWrites(expiry.getKeyHash()));
     for (List<Expiry> part : Lists.partition(expiries, MAX_EXPIRIES_PER_GROUP)) {
       unsentGroups.add(new Group(List.of(), part));
     }
@@ -182,12 +204,14 @@ final class RootLeader {
   /** Small writes share the next entry while one is in flight. */
   private void queueFlush() {
     if (!flush.isPending()
-        && !unsentGroups.isEmpty()
+        && !isFlushing
+        && !(unsentGroups.isEmpty() && backlog.isEmpty())
         && entriesInFlight < MAX_ENTRIES_IN_FLIGHT
         && bytesInFlight < pacing.getRootWindowBytes()) {
       long delayNanos = flushedNanos + Pacing.MAX_BATCH_DELAY_NANOS - loop.getNanoTime();
       if (delayNanos > 0
           && entriesInFlight > 0
+          && backlog.isEmpty()
           && unsentBytes < ConsensusGroup.LEARNER_BATCH_BYTES) {
         flushTimer.scheduleRun(delayNanos);
       } else {
@@ -200,6 +224,11 @@ final class RootLeader {
     if (isStopped) {
       return;
     }
+    isFlushing = true;
+    while (!backlog.isEmpty() && unsentBytes < getMaxEntryBytes()) {
+      backlog.releaseWrite();
+    }
+    isFlushing = false;
     RootEntry.Builder entry =
         RootEntry.newBuilder()
             .setFormatVersion(RootState.FORMAT_VERSION)
@@ -207,7 +236,7 @@ final class RootLeader {
     RootEntry.Builder expiryEntry =
         RootEntry.newBuilder().setFormatVersion(RootState.FORMAT_VERSION);
     long entryBytes = 0;
-    while (!unsentGroups.isEmpty() && entryBytes < pacing.getRootWindowBytes() / 2) {
+    while (!unsentGroups.isEmpty() && entryBytes < getMaxEntryBytes()) {
       Group next = unsentGroups.element();
       boolean isDeployment = !next.writes().isEmpty() && isDeployment(next.writes().getFirst());
       if (isDeployment && entry.getWritesCount() > 0) {

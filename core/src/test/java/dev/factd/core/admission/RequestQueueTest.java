@@ -58,9 +58,14 @@ class RequestQueueTest {
 
   /** The result is the request's latency in milliseconds. */
   private CompletableFuture<Long> submitRequest(Cancellation cancellation) {
+    return submitRequest(0, cancellation);
+  }
+
+  private CompletableFuture<Long> submitRequest(long clientId, Cancellation cancellation) {
     long startMillis = nowMillis;
     return queue
         .submitRequest(
+            clientId,
             1,
             cancellation,
             () -> {
@@ -107,6 +112,57 @@ class RequestQueueTest {
     offerLoad(CAPACITY_PER_MILLISECOND / 2, 150);
     offerLoad(CAPACITY_PER_MILLISECOND / 2, 1_000);
     assertThat(refusalCount).isZero();
+  }
+
+  @Test
+  void lightClientIsNeitherDelayedNorRefusedBesideAnOverload() {
+    offerLoad(3 * CAPACITY_PER_MILLISECOND, 3_000);
+    assertThat(refusalCount).isPositive();
+
+    for (int count = 0; count < 100; count++) {
+      CompletableFuture<Long> latency = submitRequest(7, Cancellation.NONE);
+      offerLoad(3 * CAPACITY_PER_MILLISECOND, WINDOW_COST / CAPACITY_PER_MILLISECOND + 2);
+
+      assertThat(latency).isCompleted();
+    }
+  }
+
+  @Test
+  void clientsWithBacklogsGetEqualSharesOfTheCostInTheirOwnOrder() {
+    List<Integer> startedIds = new ArrayList<>();
+    for (int id = 0; id < 200; id++) {
+      int requestId = id;
+      var _ =
+          queue.submitRequest(
+              id / 100,
+              id < 100 ? 1 : 4,
+              Cancellation.NONE,
+              () -> {
+                startedIds.add(requestId);
+                return new CompletableFuture<>();
+              });
+    }
+
+    loop.runTasks();
+
+    assertThat(startedIds.stream().filter(id -> id < 100)).hasSizeBetween(21, 29).isSorted();
+    assertThat(startedIds.stream().filter(id -> id >= 100)).hasSizeBetween(6, 7).isSorted();
+  }
+
+  @Test
+  void lightClientPassesAFullWindowAndDoesNotFreeIt() {
+    queue = new RequestQueue("writes", 1024, loop, null);
+    var backlog = Stream.generate(() -> submitRequest(Cancellation.NONE)).limit(1500).toList();
+    loop.runTasks();
+
+    CompletableFuture<Long> light = submitRequest(7, Cancellation.NONE);
+    loop.runTasks();
+    running.removeLast().complete(nowMillis);
+    loop.runTasks();
+
+    assertThat(light).isCompleted();
+    assertThat(backlog).noneMatch(CompletableFuture::isDone);
+    assertThat(running).hasSize(1024);
   }
 
   @Test

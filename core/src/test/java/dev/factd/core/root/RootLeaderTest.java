@@ -9,6 +9,7 @@ import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.FeedEntry;
+import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Limits;
@@ -17,6 +18,7 @@ import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.LongStream;
@@ -26,6 +28,7 @@ class RootLeaderTest {
   private static final ByteString VALUE = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
 
   private final Queue<byte[]> uncommittedPayloads = new ArrayDeque<>();
+  private final List<Long> committedSequences = new ArrayList<>();
 
   private final RootLeader leader =
       new RootLeader(
@@ -50,6 +53,34 @@ class RootLeaderTest {
     // 128 MiB are queued, and 4 entries are in flight.
     assertThat(firstCount).isEqualTo(128 + 4);
     assertThat(commitEntries()).isEqualTo(writes.size() - firstCount);
+  }
+
+  @Test
+  void writeOvertakesTheBacklogOfAnotherClientWhichKeepsItsOrder() throws IOException {
+    LongStream.range(0, 100).forEach(index -> submitWrite(createWrite(index, "key" + index)));
+    WriteRequest.Builder rareWrite = createWrite(1000, "rate").toBuilder();
+    rareWrite.getIdBuilder().setClientId(2);
+
+    submitWrite(rareWrite.build());
+    commitEntries();
+
+    // 4 entries are in flight, and the next one has 4 writes.
+    assertThat(committedSequences.indexOf(1000L)).isLessThan(4 + 4);
+    committedSequences.remove(1000L);
+    assertThat(committedSequences).hasSize(100).isSorted();
+  }
+
+  @Test
+  void emptyWriteFollowsTheBacklog() throws IOException {
+    LongStream.range(0, 100).forEach(index -> submitWrite(createWrite(index, "key" + index)));
+
+    submitWrite(
+        WriteRequest.newBuilder()
+            .setId(WriteId.newBuilder().setClientId(2).setSequence(1000))
+            .build());
+    commitEntries();
+
+    assertThat(committedSequences).hasSize(101).isSorted();
   }
 
   @Test
@@ -103,7 +134,10 @@ class RootLeaderTest {
   private int commitEntries() throws IOException {
     int writeCount = 0;
     for (byte[] payload; (payload = uncommittedPayloads.poll()) != null; ) {
-      writeCount += RootEntry.parseFrom(payload).getWritesCount();
+      for (LoggedWrite write : RootEntry.parseFrom(payload).getWritesList()) {
+        committedSequences.add(write.getRequest().getId().getSequence());
+        writeCount++;
+      }
       leader.onEntryCommitted(payload.length);
     }
     return writeCount;

@@ -70,13 +70,8 @@ class OverloadIsolationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "all clients of a node share one queue of writes",
-      withExceptions = OpenBugException.class)
   void singleWriteOvertakesTheBacklogOfAnotherClient() {
-    long writeCount = countWritesBeforeSingleWrite(1);
-
-    assertBugIsFixed(() -> assertThat(writeCount).isLessThan(BACKLOG_WRITE_COUNT / 2));
+    assertThat(countWritesBeforeSingleWrite(1)).isLessThan(BACKLOG_WRITE_COUNT / 2);
   }
 
   @Test

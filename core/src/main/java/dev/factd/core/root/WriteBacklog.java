@@ -1,0 +1,64 @@
+package dev.factd.core.root;
+
+import dev.factd.core.admission.FairQueue;
+import dev.factd.core.wire.LoggedWrite;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * The writes that wait at the root leader for room in an entry. Clients get equal shares of the
+ * bytes, and each keeps its order. Runs on the node loop.
+ */
+final class WriteBacklog {
+  private static final int QUANTUM_BYTES = 4096;
+
+  private record DelayedAction(long dueBytes, Runnable action) {}
+
+  private final Consumer<LoggedWrite> sink;
+  private final FairQueue<LoggedWrite> writes =
+      new FairQueue<>(QUANTUM_BYTES, LoggedWrite::getSerializedSize);
+  private final ArrayDeque<DelayedAction> actions = new ArrayDeque<>();
+  private long releasedBytes;
+
+  WriteBacklog(Consumer<LoggedWrite> sink) {
+    this.sink = sink;
+  }
+
+  boolean isEmpty() {
+    return writes.isEmpty();
+  }
+
+  long getByteCount() {
+    return writes.getTotalCost();
+  }
+
+  void addWrite(LoggedWrite write) {
+    if (write.getKeyHashesCount() == 0
+        && !write.getRequest().hasStage()
+        && write.getRequest().getConditionsCount() == 0) {
+      // A node takes the completion of an empty write as that of its whole window.
+      runAfterBacklog(() -> sink.accept(write));
+    } else {
+      writes.addItem(write.getRequest().getId().getClientId(), write);
+    }
+  }
+
+  /** Runs {@code action} once as many bytes have left as the backlog has now. */
+  void runAfterBacklog(Runnable action) {
+    if (isEmpty()) {
+      action.run();
+    } else {
+      actions.add(new DelayedAction(releasedBytes + getByteCount(), action));
+    }
+  }
+
+  /** Passes the next write to the sink. The backlog must not be empty. */
+  void releaseWrite() {
+    LoggedWrite write = writes.removeItem();
+    releasedBytes += write.getSerializedSize();
+    sink.accept(write);
+    while (!actions.isEmpty() && actions.element().dueBytes() <= releasedBytes) {
+      actions.remove().action().run();
+    }
+  }
+}
