@@ -152,6 +152,7 @@ public class WriteLoad {
       }
     }
     stream.onCompleted();
+    channel.shutdown();
   }
 
   private static WriteRequest.Builder createWrite(int changeCount, LongSupplier keys) {

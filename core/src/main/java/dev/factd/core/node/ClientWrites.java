@@ -7,6 +7,7 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
 import dev.factd.core.root.FlatChange;
+import dev.factd.core.root.FlatWrite;
 import dev.factd.core.root.PrefixOwnership;
 import dev.factd.core.root.WriteCaller;
 import dev.factd.core.table.MemorySize;
@@ -162,6 +163,8 @@ final class ClientWrites {
       return batch;
     }
     List<LoggedWrite> writes = requests.stream().map(FlatChange::encodeWrite).toList();
+    // In a loop of their own, so that they are adjacent in memory.
+    List<FlatWrite> flatWrites = writes.stream().map(FlatWrite::of).toList();
     prefetchRecords(writes);
     for (int index = 0; index < requests.size(); index++) {
       WriteRequest request = requests.get(index);
@@ -173,7 +176,9 @@ final class ClientWrites {
             NodeApi.isEvidenceWrite(request), "a change is no put or delete of evidence");
         PrefixOwnership.checkChanges(member.getEvidence(), request, request.getChangesList());
         batch.addWrite(
-            writes.get(index), requestBytes, memoryLimits.reserveWrite(request, writes.get(index)));
+            flatWrites.get(index),
+            requestBytes,
+            memoryLimits.reserveWrite(request, writes.get(index)));
       } catch (RequestException e) {
         admission.release(requestBytes);
         refusals.addResponses(WriteBatch.createRefusal(nodeId, request.getId().getSequence(), e));
@@ -304,18 +309,16 @@ final class ClientWrites {
   private CompletableFuture<WriteResponse> appendWrite(
       LoggedWrite write, Cancellation cancellation) {
     CompletableFuture<WriteResponse> future = new CompletableFuture<>();
-    appendWrite(write, WriteCaller.of(future, cancellation));
+    appendWrite(FlatWrite.of(write), WriteCaller.of(future, cancellation));
     return future;
   }
 
-  private void appendWrite(LoggedWrite write, WriteCaller caller) {
-    member.root.submitWrite(withId(write), caller);
+  private void appendWrite(FlatWrite write, WriteCaller caller) {
+    member.root.submitWrite(
+        write.hasId() ? write : FlatWrite.of(withId(write.toMessage())), caller);
   }
 
   private LoggedWrite withId(LoggedWrite write) {
-    if (write.getRequest().hasId()) {
-      return write;
-    }
     WriteId.Builder id =
         WriteId.newBuilder()
             .setClientId(clientId)

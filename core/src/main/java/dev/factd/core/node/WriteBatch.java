@@ -4,9 +4,9 @@ import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.root.FlatWrite;
 import dev.factd.core.root.WriteCaller;
 import dev.factd.core.table.MemorySize;
-import dev.factd.core.wire.LoggedWrite;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.protocol.WriteResponses;
 import java.util.ArrayList;
@@ -61,7 +61,7 @@ final class WriteBatch {
   private final Releaser releaser;
   private final Consumer<WriteResponses> sink;
   private final CoalescedTask flush;
-  private final List<LoggedWrite> writes = new ArrayList<>();
+  private final List<FlatWrite> writes = new ArrayList<>();
   private final List<Call> calls = new ArrayList<>();
   private final CompletableFuture<Void> firstResponse = new CompletableFuture<>();
   private final WriteResponses.Builder responses = WriteResponses.newBuilder();
@@ -85,13 +85,13 @@ final class WriteBatch {
     return writes.isEmpty();
   }
 
-  void addWrite(LoggedWrite write, long requestBytes, MemorySize growth) {
+  void addWrite(FlatWrite write, long requestBytes, MemorySize growth) {
     writes.add(write);
-    calls.add(new Call(write.getRequest().getId().getSequence(), requestBytes, growth));
+    calls.add(new Call(write.getId().getSequence(), requestBytes, growth));
   }
 
   /** Passes each write on, and keeps none. The result completes with the first response. */
-  CompletableFuture<Void> startWrites(BiConsumer<LoggedWrite, WriteCaller> submitter) {
+  CompletableFuture<Void> startWrites(BiConsumer<FlatWrite, WriteCaller> submitter) {
     for (int index = 0; index < writes.size(); index++) {
       submitter.accept(writes.get(index), calls.get(index));
     }

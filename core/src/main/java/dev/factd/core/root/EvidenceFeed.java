@@ -1,6 +1,5 @@
 package dev.factd.core.root;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Quorum;
 import dev.factd.consensus.RecoveryEpoch;
@@ -10,6 +9,7 @@ import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.core.wire.Sync;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -46,13 +46,13 @@ final class EvidenceFeed {
 
   /** Applies a stable entry to the root state. */
   interface Applier {
-    void applyStableEntry(long revision, RootEntry entry);
+    void applyStableEntry(long revision, DecodedEntry entry);
   }
 
   private record Link(long previousRevision, FeedEntry entry, long receivedNanos) {}
 
   /** Unless {@code hasWrites}, they have been cleared from {@code decoded}. */
-  private record UnstableEntry(FeedEntry entry, RootEntry decoded, boolean hasWrites) {}
+  private record UnstableEntry(FeedEntry entry, DecodedEntry decoded, boolean hasWrites) {}
 
   private static final class Peer {
     // A voter that restarts answers no barrier before it has caught up, so this never decreases.
@@ -132,13 +132,14 @@ final class EvidenceFeed {
     if (entry.getRevision() <= receivedRevision) {
       return;
     }
-    RootEntry decoded = decodeEntry(entry);
+    DecodedEntry complete = decodeEntry(entry);
+    RootEntry decoded = complete.header();
     unstableBytes += entry.getPayload().size();
     boolean keepsWrites =
         unstable.size() < MAX_DECODED_COUNT || unstableBytes <= MAX_DECODED_PAYLOAD_BYTES;
     unstable.add(
         new UnstableEntry(
-            entry, keepsWrites ? decoded : decoded.toBuilder().clearWrites().build(), keepsWrites));
+            entry, keepsWrites ? complete : new DecodedEntry(decoded, List.of()), keepsWrites));
     retained.add(new Link(receivedRevision, entry, loop.getNanoTime()));
     receivedRevision = entry.getRevision();
     voters = List.of();
@@ -154,10 +155,10 @@ final class EvidenceFeed {
     }
   }
 
-  private static RootEntry decodeEntry(FeedEntry entry) {
+  private static DecodedEntry decodeEntry(FeedEntry entry) {
     try {
       return RootEntries.decodeEntry(entry.getPayload());
-    } catch (InvalidProtocolBufferException e) {
+    } catch (IOException e) {
       throw new IllegalStateException("undecodable root entry " + entry.getRevision(), e);
     }
   }

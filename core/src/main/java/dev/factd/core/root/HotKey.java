@@ -15,32 +15,63 @@ final class HotKey {
   // Shard leaders report running repairs on every tick, so this much silence means they are done.
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
-  private long publishedNanos;
-  private long lastRunningNanos;
+  static final int FIELD_COUNT = 3;
+  private static final int PUBLISHED_FIELD = 0;
+  private static final int LAST_RUNNING_FIELD = 1;
+  private static final int ANNOUNCED_FIELD = 2;
 
-  /** The publication time that shard leaders were last told. */
-  long announcedNanos;
+  private final long[] fields;
+  private final int offset;
 
-  HotKey(long now) {
+  /** Creates a view of the {@link #FIELD_COUNT} times from {@code offset} on. */
+  HotKey(long[] fields, int offset) {
+    this.fields = fields;
+    this.offset = offset;
+  }
+
+  void reset(long now) {
     recordPublication(now);
+    fields[offset + ANNOUNCED_FIELD] = 0;
   }
 
   void recordPublication(long now) {
-    publishedNanos = now;
-    lastRunningNanos = now;
+    fields[offset + PUBLISHED_FIELD] = now;
+    recordProgress(now);
   }
 
   void recordProgress(long now) {
-    lastRunningNanos = now;
+    fields[offset + LAST_RUNNING_FIELD] = now;
+  }
+
+  /**
+   * Returns false if {@code dueNanos} is the publication time that shard leaders were last told.
+   */
+  boolean recordAnnouncement(long dueNanos) {
+    boolean isNew = fields[offset + ANNOUNCED_FIELD] != dueNanos;
+    fields[offset + ANNOUNCED_FIELD] = dueNanos;
+    return isNew;
+  }
+
+  private long getPublishedNanos() {
+    return fields[offset + PUBLISHED_FIELD];
+  }
+
+  private long getLastRunningNanos() {
+    return fields[offset + LAST_RUNNING_FIELD];
+  }
+
+  /** Whether the key is no longer hot. */
+  boolean isExpired(long now) {
+    return !isRepairRunning(now) && isQuiet(now);
   }
 
   boolean isRepairRunning(long now) {
-    return now - lastRunningNanos < REPORT_TIMEOUT_NANOS;
+    return now - getLastRunningNanos() < REPORT_TIMEOUT_NANOS;
   }
 
   /** Whether dependents have been VALID for as long as their repair took, or for the limit. */
   boolean isQuiet(long now) {
-    return now - publishedNanos
+    return now - getPublishedNanos()
         >= (isRepairRunning(now) ? LIMIT_NANOS : Math.min(LIMIT_NANOS, getWindowNanos()));
   }
 
@@ -49,13 +80,13 @@ final class HotKey {
     long hold = isRepairRunning(now) ? LIMIT_NANOS : roundUpHold(getWindowNanos());
     long boundary = (Math.floorDiv(arrivalNanos, hold) + 1) * hold;
     // A boundary that passed while the repairs ran is not used: they would get no time as VALID.
-    return hold < LIMIT_NANOS && boundary - lastRunningNanos < REPORT_TIMEOUT_NANOS
-        ? (Math.floorDiv(lastRunningNanos + REPORT_TIMEOUT_NANOS, hold) + 1) * hold
+    return hold < LIMIT_NANOS && boundary - getLastRunningNanos() < REPORT_TIMEOUT_NANOS
+        ? (Math.floorDiv(getLastRunningNanos() + REPORT_TIMEOUT_NANOS, hold) + 1) * hold
         : boundary;
   }
 
   private long getWindowNanos() {
-    return 2 * (lastRunningNanos - publishedNanos);
+    return 2 * (getLastRunningNanos() - getPublishedNanos());
   }
 
   private static long roundUpHold(long nanos) {

@@ -6,14 +6,12 @@ import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.RecordTable;
-import dev.factd.core.wire.LoggedWrite;
-import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
-import dev.factd.protocol.WriteRequest;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,10 +56,10 @@ final class PlainPuts {
   private final int[] rowEndOffsets;
 
   private PlainPuts(
-      EvidenceTable table, long revision, RootEntry entry, int changeCount, int byteCount) {
+      EvidenceTable table, long revision, DecodedEntry entry, int changeCount, int byteCount) {
     this.table = table;
     this.revision = revision;
-    wallClockMillis = entry.getWallClockMs();
+    wallClockMillis = entry.header().getWallClockMs();
     publishedHashes = new LongArrayList(changeCount);
     changeBytes = new byte[byteCount];
     hashes = new long[changeCount];
@@ -70,7 +68,7 @@ final class PlainPuts {
     valueOffsets = new int[changeCount];
     valueLengths = new int[changeCount];
     rowEndOffsets = new int[changeCount];
-    firstChangeIndexes = new int[entry.getWritesCount() + 1];
+    firstChangeIndexes = new int[entry.writes().size() + 1];
     previousBytes = new byte[MAX_ROW_BYTES];
   }
 
@@ -78,38 +76,36 @@ final class PlainPuts {
    * Returns null unless all changes of {@code entry} are unconditional and unstaged puts and
    * deletes of small evidence records without system keys. It changes nothing.
    */
-  static @Nullable PlainPuts scanEntry(EvidenceTable table, long revision, RootEntry entry) {
+  static @Nullable PlainPuts scanEntry(EvidenceTable table, long revision, DecodedEntry entry) {
     int changeCount = 0;
     int byteCount = 0;
-    for (int index = 0; index < entry.getWritesCount(); index++) {
-      LoggedWrite write = entry.getWrites(index);
-      WriteRequest request = write.getRequest();
-      if (request.hasStage() || request.getConditionsCount() + request.getChangesCount() > 0) {
+    for (FlatWrite write : entry.writes()) {
+      if (write.hasStage() || write.hasRequestChanges() || !write.getConditions().isEmpty()) {
         return null;
       }
-      changeCount += write.getKeyHashesCount();
-      byteCount += write.getChanges().size();
+      changeCount += write.getKeyHashCount();
+      byteCount += write.getChangesSize();
     }
-    if (entry.getFormatVersion() != RootState.FORMAT_VERSION
-        || entry.getExpiriesCount() > 0
+    if (entry.header().getFormatVersion() != RootState.FORMAT_VERSION
+        || entry.header().getExpiriesCount() > 0
         || changeCount == 0
         || byteCount / changeCount > MAX_ROW_BYTES) {
       return null;
     }
     PlainPuts puts = new PlainPuts(table, revision, entry, changeCount, byteCount);
-    return puts.scanWrites(entry) ? puts : null;
+    return puts.scanWrites(entry.writes()) ? puts : null;
   }
 
-  private boolean scanWrites(RootEntry entry) {
+  private boolean scanWrites(List<FlatWrite> writes) {
     LongSet seenHashes = new LongOpenHashSet(hashes.length);
     ByteReader reader = new ByteReader(changeBytes, 0);
     int changeIndex = 0;
-    for (int writeIndex = 0; writeIndex < entry.getWritesCount(); writeIndex++) {
-      LoggedWrite write = entry.getWrites(writeIndex);
-      write.getChanges().copyTo(changeBytes, reader.getPosition());
-      int endOffset = reader.getPosition() + write.getChanges().size();
-      for (int index = 0; index < write.getKeyHashesCount(); index++) {
-        long hash = write.getKeyHashes(index);
+    for (int writeIndex = 0; writeIndex < writes.size(); writeIndex++) {
+      FlatWrite write = writes.get(writeIndex);
+      write.copyChanges(changeBytes, reader.getPosition());
+      int endOffset = reader.getPosition() + write.getChangesSize();
+      for (int index = 0; index < write.getKeyHashCount(); index++) {
+        long hash = write.getKeyHash(index);
         if (!seenHashes.add(hash)) {
           repeatedHashes.add(hash);
         }

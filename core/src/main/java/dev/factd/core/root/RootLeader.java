@@ -6,12 +6,11 @@ import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.Expiry;
-import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Limits;
-import dev.factd.protocol.WriteId;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -28,8 +27,22 @@ final class RootLeader {
   private static final int EXPIRY_BYTES = 64;
   private static final int MAX_EXPIRIES_PER_GROUP = 4096;
 
-  /** Either writes that must share a revision, or expiries. */
-  private record Group(List<LoggedWrite> writes, List<Expiry> expiries) {}
+  // Single writes share a group up to this size.
+  private static final int MAX_SHARED_GROUP_BYTES = 4096;
+
+  /** Either writes that share a revision, or expiries. */
+  private static final class Group {
+    final List<FlatWrite> writes = new ArrayList<>();
+    final List<Expiry> expiries;
+    final boolean isDeployment;
+    long byteCount;
+
+    Group(List<Expiry> expiries, boolean isDeployment) {
+      this.expiries = expiries;
+      this.isDeployment = isDeployment;
+      byteCount = (long) expiries.size() * EXPIRY_BYTES;
+    }
+  }
 
   final long term;
   final WriteCoalescer coalescer;
@@ -50,6 +63,8 @@ final class RootLeader {
   private long bytesInFlight;
   private int entriesInFlight;
   private long flushedNanos;
+  // When the current task started to pass writes to the coalescer.
+  private long batchNanos;
   // The difference of the last entry's two stamps.
   private long loggedOffsetMillis;
   private boolean isFlushing;
@@ -73,7 +88,7 @@ final class RootLeader {
     this.flushTimer = new CoalescedTask(loop, this::queueFlush);
     this.coalescer = new WriteCoalescer(loop, state, this::addWrites);
     this.sequencer = new WriteSequencer(state::hasResult, this::queueWrite);
-    this.backlog = new WriteBacklog(coalescer::submitWrite);
+    this.backlog = new WriteBacklog(write -> coalescer.submitWrite(write, batchNanos));
     this.expirer = new RecordExpirer(this, table);
   }
 
@@ -82,17 +97,20 @@ final class RootLeader {
     return Arrays.equals(payload, RESERVATION_PAYLOAD);
   }
 
-  /** Drops the write under overload: its origin bounds its own queue, and sends it again. */
-  void submitWrite(LoggedWrite write) {
-    if (unsentBytes + backlog.getByteCount() < MAX_QUEUED_BYTES) {
-      sequencer.submitWrite(write);
+  /** Drops a write under overload: its origin bounds its own queue, and sends it again. */
+  void submitWrites(List<FlatWrite> writes) {
+    batchNanos = loop.getNanoTime();
+    for (FlatWrite write : writes) {
+      if (unsentBytes + backlog.getByteCount() < MAX_QUEUED_BYTES) {
+        sequencer.submitWrite(write);
+      }
     }
   }
 
   /** Half of the next entry is filled in arrival order, and the rest in equal shares. */
-  private void queueWrite(LoggedWrite write) {
+  private void queueWrite(FlatWrite write) {
     if (backlog.isEmpty() && unsentBytes < getMaxEntryBytes() / 2) {
-      coalescer.submitWrite(write);
+      coalescer.submitWrite(write, batchNanos);
     } else {
       backlog.addWrite(write);
     }
@@ -102,13 +120,19 @@ final class RootLeader {
     return pacing.getRootWindowBytes() / 2;
   }
 
+  /** {@code next} must have no writes. */
   void appendEntry(RootEntry next) {
+    appendEntry(next, List.of());
+  }
+
+  private void appendEntry(RootEntry next, List<FlatWrite> writes) {
     long clockMillis = getClockMillis();
     long wallClockMillis = loop.getWallClockMillis();
     loggedOffsetMillis = wallClockMillis - clockMillis;
     appendPayload(
         RootEntries.encodeEntry(
-            next.toBuilder().setClockMs(clockMillis).setWallClockMs(wallClockMillis).build()));
+            next.toBuilder().setClockMs(clockMillis).setWallClockMs(wallClockMillis).build(),
+            writes));
   }
 
   /** A node that starts later learns of a step only from the log; see {@link RevisionTimes}. */
@@ -141,33 +165,40 @@ final class RootLeader {
     queueFlush();
   }
 
-  void onWriteApplied(WriteId id) {
-    sequencer.onWriteApplied(id);
+  void onWritesApplied(List<FlatWrite> writes) {
+    batchNanos = loop.getNanoTime();
+    writes.forEach(write -> sequencer.onWriteApplied(write.getId()));
   }
 
   /**
    * A deployment gets a revision of its own. A wait names only a revision, and fails if that is a
    * deployment which was replaced.
    */
-  private void addWrites(List<LoggedWrite> writes) {
-    int startIndex = 0;
+  private void addWrites(List<FlatWrite> writes) {
     for (int index = 0; index < writes.size(); index++) {
-      if (index == writes.size() - 1
-          || isDeployment(writes.get(index))
-          || isDeployment(writes.get(index + 1))) {
-        unsentGroups.add(
-            new Group(
-                writes.size() == 1 ? writes : writes.subList(startIndex, index + 1), List.of()));
-        startIndex = index + 1;
+      FlatWrite write = writes.get(index);
+      boolean isDeployment = isDeployment(write);
+      Group last = unsentGroups.peekLast();
+      if (last == null
+          || isDeployment
+          || last.isDeployment
+          || !last.expiries.isEmpty()
+          || (index == 0 && last.byteCount >= MAX_SHARED_GROUP_BYTES)) {
+        last = new Group(List.of(), isDeployment);
+        unsentGroups.add(last);
       }
-      LoggedWrite write = writes.get(index);
+      last.writes.add(write);
+      last.byteCount += write.getSerializedSize();
+      unsentBytes += write.getSerializedSize();
       expirer.onChangesQueued(
-          write.getRequest().hasStage()
-              ? Limits.MAX_STAGED_CHANGE_COUNT
-              : write.getKeyHashesCount());
+          write.hasStage() ? Limits.MAX_STAGED_CHANGE_COUNT : write.getKeyHashCount());
     }
-    unsentBytes += countBytes(writes);
-    queueFlush();
+    // A pending timer serves a small batch, which then needs no read of the clock.
+    if (!flushTimer.isPending()
+        || entriesInFlight == 0
+        || unsentBytes >= ConsensusGroup.LEARNER_BATCH_BYTES) {
+      queueFlush();
+    }
   }
 
   void addExpiries(List<Expiry> expiries) {
@@ -178,27 +209,19 @@ final class RootLeader {
   private void queueExpiries(List<Expiry> expiries) {
     expiries.forEach(expiry -> coalescer.publishHeldWrites(expiry.getKeyHash()));
     for (List<Expiry> part : Lists.partition(expiries, MAX_EXPIRIES_PER_GROUP)) {
-      unsentGroups.add(new Group(List.of(), part));
+      unsentGroups.add(new Group(part, false));
     }
     unsentBytes += (long) expiries.size() * EXPIRY_BYTES;
     queueFlush();
   }
 
-  private static boolean isDeployment(LoggedWrite write) {
-    for (int index = 0; index < write.getKeyHashesCount(); index++) {
-      if (KeyHash.getKind(write.getKeyHashes(index)) == KeyHash.FUNCTION) {
+  private static boolean isDeployment(FlatWrite write) {
+    for (int index = 0; index < write.getKeyHashCount(); index++) {
+      if (KeyHash.getKind(write.getKeyHash(index)) == KeyHash.FUNCTION) {
         return true;
       }
     }
     return false;
-  }
-
-  private static long countBytes(List<LoggedWrite> writes) {
-    long byteCount = 0;
-    for (LoggedWrite write : writes) {
-      byteCount += write.getSerializedSize();
-    }
-    return byteCount;
   }
 
   /** Small writes share the next entry while one is in flight. */
@@ -224,6 +247,7 @@ final class RootLeader {
     if (isStopped) {
       return;
     }
+    batchNanos = loop.getNanoTime();
     isFlushing = true;
     while (!backlog.isEmpty() && unsentBytes < getMaxEntryBytes()) {
       backlog.releaseWrite();
@@ -235,33 +259,33 @@ final class RootLeader {
             .setStableRevision(table.getRevision());
     RootEntry.Builder expiryEntry =
         RootEntry.newBuilder().setFormatVersion(RootState.FORMAT_VERSION);
+    List<FlatWrite> writes = new ArrayList<>();
     long entryBytes = 0;
     while (!unsentGroups.isEmpty() && entryBytes < getMaxEntryBytes()) {
       Group next = unsentGroups.element();
-      boolean isDeployment = !next.writes().isEmpty() && isDeployment(next.writes().getFirst());
-      if (isDeployment && entry.getWritesCount() > 0) {
+      if (next.isDeployment && !writes.isEmpty()) {
         break;
       }
       unsentGroups.remove();
-      entry.addAllWrites(next.writes());
-      if (!next.expiries().isEmpty()) {
-        expiryEntry.addAllExpiries(next.expiries());
+      writes.addAll(next.writes);
+      if (!next.expiries.isEmpty()) {
+        expiryEntry.addAllExpiries(next.expiries);
       }
-      entryBytes += countBytes(next.writes()) + (long) next.expiries().size() * EXPIRY_BYTES;
-      if (isDeployment) {
+      entryBytes += next.byteCount;
+      if (next.isDeployment) {
         break;
       }
     }
     unsentBytes -= entryBytes;
     flushedNanos = loop.getNanoTime();
-    if (mayOverwriteVersion(entry.getWritesList())) {
+    if (mayOverwriteVersion(writes)) {
       // The entry's revision becomes the version of the last write's value. An overwritten write
       // that reported it could replace that value unread, by compare-and-set.
       appendPayload(RESERVATION_PAYLOAD);
       entry.setFollowsReservedIndex(true);
     }
-    if (entry.getWritesCount() > 0) {
-      appendEntry(entry.build());
+    if (!writes.isEmpty()) {
+      appendEntry(entry.build(), writes);
     }
     if (expiryEntry.getExpiriesCount() > 0) {
       appendEntry(expiryEntry.build());
@@ -269,18 +293,18 @@ final class RootLeader {
     queueFlush();
   }
 
-  private static boolean mayOverwriteVersion(List<LoggedWrite> writes) {
+  private static boolean mayOverwriteVersion(List<FlatWrite> writes) {
     if (writes.size() == 1) {
       return false;
     }
     LongOpenHashSet hashes =
-        new LongOpenHashSet(writes.stream().mapToInt(LoggedWrite::getKeyHashesCount).sum());
-    for (LoggedWrite write : writes) {
-      if (write.getRequest().hasStage()) {
+        new LongOpenHashSet(writes.stream().mapToInt(FlatWrite::getKeyHashCount).sum());
+    for (FlatWrite write : writes) {
+      if (write.hasStage()) {
         return true;
       }
-      for (int index = 0; index < write.getKeyHashesCount(); index++) {
-        long hash = write.getKeyHashes(index);
+      for (int index = 0; index < write.getKeyHashCount(); index++) {
+        long hash = write.getKeyHash(index);
         if (KeyHash.getKind(hash) == KeyHash.EVIDENCE && !hashes.add(hash)) {
           return true;
         }

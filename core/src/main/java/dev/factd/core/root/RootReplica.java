@@ -1,5 +1,7 @@
 package dev.factd.core.root;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
@@ -20,17 +22,16 @@ import dev.factd.core.table.RecordTable;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.Leadership;
-import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.LoggedWrites;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.core.wire.Sync;
 import dev.factd.protocol.NodeStatus;
-import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteResponse;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -52,6 +53,7 @@ public final class RootReplica implements StateMachine {
   /** Bounds the time for which the maintenance of the table delays a barrier. */
   private static final int RECORDS_PER_TICK = 4096;
 
+  private final int nodeId;
   private final long foundingUid;
   private final SplittableRandom termIds;
   private final EventLoop loop;
@@ -94,6 +96,7 @@ public final class RootReplica implements StateMachine {
       IntToLongFunction votingTerms,
       HeapBudgets budgets,
       RootListener listener) {
+    this.nodeId = nodeId;
     this.loop = loop;
     state.table.getTimes().setLoop(loop);
     // Positive, and exact as a JSON number.
@@ -236,8 +239,8 @@ public final class RootReplica implements StateMachine {
   }
 
   /** Answers {@code caller} when the write is stable. {@code write} must have an id. */
-  public void submitWrite(LoggedWrite write, WriteCaller caller) {
-    WriteResponse earlier = state.history.findResult(write.getRequest().getId());
+  public void submitWrite(FlatWrite write, WriteCaller caller) {
+    WriteResponse earlier = state.history.findResult(write.getId());
     // Only a later revision shows that an epoch, and so each write that it has applied, is stable.
     if (earlier != null && state.table.getRevision() > state.table.getRecoveryEpoch()) {
       caller.deliverResult(earlier);
@@ -246,19 +249,34 @@ public final class RootReplica implements StateMachine {
     }
   }
 
-  private boolean sendWrites(LoggedWrites writes) {
+  private boolean sendWrites(List<FlatWrite> writes) {
     int leaderId = getLeaderId();
     if (leaderId == LeaderDirectory.NO_LEADER || !barrier.isHealthy()) {
       return false;
     }
-    sender.accept(leaderId, PeerMessage.newBuilder().setWrites(writes).build());
+    if (leaderId != nodeId) {
+      LoggedWrites.Builder message = LoggedWrites.newBuilder();
+      writes.forEach(write -> message.addWrites(write.toByteString()));
+      sender.accept(leaderId, PeerMessage.newBuilder().setWrites(message).build());
+    } else if (leader != null) {
+      leader.submitWrites(writes);
+    }
     return true;
   }
 
-  public void receiveWrites(LoggedWrites writes) {
-    if (leader != null) {
-      writes.getWritesList().forEach(leader::submitWrite);
+  public void receiveWrites(LoggedWrites message) {
+    if (leader == null) {
+      return;
     }
+    List<FlatWrite> writes = new ArrayList<>(message.getWritesCount());
+    for (ByteString encoded : message.getWritesList()) {
+      try {
+        writes.add(FlatWrite.decodeWrite(encoded));
+      } catch (InvalidProtocolBufferException _) {
+        // No replica could apply it, so its request times out.
+      }
+    }
+    leader.submitWrites(writes);
   }
 
   public void receiveRepairReport(RepairReport report) {
@@ -278,26 +296,22 @@ public final class RootReplica implements StateMachine {
     }
   }
 
-  private void applyStable(long revision, RootEntry entry) {
+  private void applyStable(long revision, DecodedEntry decoded) {
+    RootEntry entry = decoded.header();
     boolean isLayoutChange = state.isLayoutChange(entry);
     state.table.getTimes().recordEntry(revision, entry.getClockMs(), entry.getWallClockMs());
-    RootState.Applied applied = state.applyEntry(revision, entry);
+    RootState.Applied applied = state.applyEntry(revision, decoded);
     advanceStartupExpiry();
     listener.onRevision(revision, applied.changedHashes(), applied.writtenHashes());
     if (isLayoutChange) {
       listener.onLayoutChange(state.layout);
     }
+    if (!isStartingEpoch) {
+      pendingWrites.completeWrites(decoded.writes(), applied.responses());
+    }
     if (leader != null) {
       leader.expirer.onExpiriesApplied(entry.getExpiriesCount());
-    }
-    for (int index = 0; index < entry.getWritesCount(); index++) {
-      WriteId id = entry.getWrites(index).getRequest().getId();
-      if (!isStartingEpoch) {
-        pendingWrites.completeWrite(id, applied.responses().get(index));
-      }
-      if (leader != null) {
-        leader.onWriteApplied(id);
-      }
+      leader.onWritesApplied(decoded.writes());
     }
   }
 

@@ -3,6 +3,7 @@ package dev.factd.core.root;
 import com.google.common.primitives.Longs;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ClusterLayout;
+import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.WriteId;
@@ -55,9 +56,16 @@ final class RootState {
   }
 
   Applied applyEntry(long revision, RootEntry entry) {
-    PlainPuts puts = PlainPuts.scanEntry(table, revision, entry);
+    return applyEntry(revision, DecodedEntry.of(entry));
+  }
+
+  Applied applyEntry(long revision, DecodedEntry decoded) {
+    RootEntry entry = decoded.header();
+    PlainPuts puts = PlainPuts.scanEntry(table, revision, decoded);
     Applied applied =
-        puts == null ? applyWrites(revision, entry) : applyEvidenceWrites(revision, entry, puts);
+        puts == null
+            ? applyWrites(revision, decoded)
+            : applyEvidenceWrites(revision, decoded, puts);
     if (isLayoutChange(entry)) {
       layout = entry.getLayout();
     }
@@ -67,11 +75,13 @@ final class RootState {
     return applied;
   }
 
-  private Applied applyWrites(long revision, RootEntry entry) {
-    List<FlatChange> changes = new ArrayList<>(entry.getWritesCount());
-    int[] endIndexes = new int[entry.getWritesCount()];
+  private Applied applyWrites(long revision, DecodedEntry decoded) {
+    RootEntry entry = decoded.header();
+    List<LoggedWrite> writes = decoded.writes().stream().map(FlatWrite::toMessage).toList();
+    List<FlatChange> changes = new ArrayList<>(writes.size());
+    int[] endIndexes = new int[writes.size()];
     for (int index = 0; index < endIndexes.length; index++) {
-      FlatChange.decodeChanges(entry.getWrites(index), changes);
+      FlatChange.decodeChanges(writes.get(index), changes);
       endIndexes[index] = changes.size();
     }
     if (entry.getFormatVersion() == 0) {
@@ -80,9 +90,10 @@ final class RootState {
     checkIsKnown(revision, entry, changes);
     EntryRows rows = startRevision(revision, entry, changes.size());
     rows.loadRows(changes);
-    WriteApplier applier = new WriteApplier(this, revision, entry, rows);
+    WriteApplier applier = new WriteApplier(this, revision, decoded, rows);
     for (int index = 0; index < endIndexes.length; index++) {
       applier.applyNextWrite(
+          writes.get(index),
           changes.subList(index == 0 ? 0 : endIndexes[index - 1], endIndexes[index]));
     }
     long[] changedHashes = rows.publishRows();
@@ -90,15 +101,16 @@ final class RootState {
   }
 
   /** Like {@link #applyWrites}, but decodes only the writes that {@code puts} cannot publish. */
-  private Applied applyEvidenceWrites(long revision, RootEntry entry, PlainPuts puts) {
-    EntryRows rows = startRevision(revision, entry, 0);
-    WriteApplier applier = new WriteApplier(this, revision, entry, rows);
-    for (int index = 0; index < entry.getWritesCount(); index++) {
+  private Applied applyEvidenceWrites(long revision, DecodedEntry decoded, PlainPuts puts) {
+    EntryRows rows = startRevision(revision, decoded.header(), 0);
+    WriteApplier applier = new WriteApplier(this, revision, decoded, rows);
+    for (int index = 0; index < decoded.writes().size(); index++) {
       if (!applier.tryApplyNextWrite(puts)) {
         List<FlatChange> changes = new ArrayList<>();
-        FlatChange.decodeChanges(entry.getWrites(index), changes);
+        LoggedWrite write = decoded.writes().get(index).toMessage();
+        FlatChange.decodeChanges(write, changes);
         rows.loadRows(changes);
-        applier.applyNextWrite(changes);
+        applier.applyNextWrite(write, changes);
       }
     }
     long[] plainHashes = puts.publishedHashes.toLongArray();

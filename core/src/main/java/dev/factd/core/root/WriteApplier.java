@@ -33,48 +33,47 @@ final class WriteApplier {
   private final Map<String, Integer> holdPolicies;
   private final long revision;
   private final RootEntry entry;
+  private final List<FlatWrite> writes;
   private final EntryRows rows;
   private final List<WriteResponse> responses;
   private final BitSet overwrittenIndexes = new BitSet();
   // Nearly every write gets this one.
   private final WriteResponse storedResponse;
 
-  WriteApplier(RootState state, long revision, RootEntry entry, EntryRows rows) {
+  WriteApplier(RootState state, long revision, DecodedEntry decoded, EntryRows rows) {
     this.state = state;
     history = state.history;
     holdPolicies = state.holdPolicies;
     this.revision = revision;
-    this.entry = entry;
+    entry = decoded.header();
+    writes = decoded.writes();
     this.rows = rows;
-    responses = new ArrayList<>(entry.getWritesCount());
+    responses = new ArrayList<>(writes.size());
     storedResponse = WriteResults.buildResponse(createResponse(WriteOutcome.WRITE_OUTCOME_APPLIED));
   }
 
   /** Applies the entry's next write, unless it is a retry. */
-  void applyNextWrite(List<FlatChange> ownChanges) {
-    LoggedWrite write = entry.getWrites(responses.size());
+  void applyNextWrite(LoggedWrite write, List<FlatChange> ownChanges) {
     WriteResponse response = history.findResult(write.getRequest().getId());
     if (response == null) {
-      response = addHeldTime(applyWrite(write.getRequest(), ownChanges), write);
+      response = addHeldTime(applyWrite(write.getRequest(), ownChanges), write.getHeldMs());
     }
     responses.add(response);
   }
 
   /** Applies the entry's next write through {@code puts}, or returns false and changes nothing. */
   boolean tryApplyNextWrite(PlainPuts puts) {
-    LoggedWrite write = entry.getWrites(responses.size());
+    FlatWrite write = writes.get(responses.size());
     if (!history.isApplicable(write) || !puts.tryPublishWrite(responses.size())) {
       return false;
     }
     history.addAppliedWrite(write, storedResponse);
-    responses.add(addHeldTime(storedResponse, write));
+    responses.add(addHeldTime(storedResponse, write.getHeldMillis()));
     return true;
   }
 
-  private static WriteResponse addHeldTime(WriteResponse response, LoggedWrite write) {
-    return write.getHeldMs() == 0
-        ? response
-        : response.toBuilder().setHeldMs(write.getHeldMs()).build();
+  private static WriteResponse addHeldTime(WriteResponse response, int heldMillis) {
+    return heldMillis == 0 ? response : response.toBuilder().setHeldMs(heldMillis).build();
   }
 
   /** Returns the responses of all writes. Call it once, after the rows are published. */
@@ -86,7 +85,7 @@ final class WriteApplier {
                 responses.set(
                     index,
                     history.results.markOverwritten(
-                        entry.getWrites(index).getRequest().getId(),
+                        writes.get(index).getId(),
                         responses.get(index),
                         entry.getFollowsReservedIndex())));
     return responses;
@@ -132,10 +131,11 @@ final class WriteApplier {
       response = checkChanges(staged, changes);
     }
     List<Long> keyHashes = listKeyHashes(staged, changes);
-    if (response == null && history.isFenced(request, keyHashes)) {
+    if (response == null && history.isFenced(id, request.getConditionsList(), keyHashes)) {
       return createRefusal(WriteOutcome.WRITE_OUTCOME_HISTORY_EXPIRED, 0);
     }
-    history.fenceAbandonedWrites(request, keyHashes, revision);
+    history.fenceAbandonedWrites(
+        id, request.getLastAbandonedSequence(), request.getConditionsList(), keyHashes, revision);
     if (response == null) {
       applyChanges(request, staged, changes);
       long version = findCommonVersion(staged, changes);

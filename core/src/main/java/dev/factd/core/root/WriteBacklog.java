@@ -1,7 +1,6 @@
 package dev.factd.core.root;
 
 import dev.factd.core.admission.FairQueue;
-import dev.factd.core.wire.LoggedWrite;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
@@ -14,13 +13,13 @@ final class WriteBacklog {
 
   private record DelayedAction(long dueBytes, Runnable action) {}
 
-  private final Consumer<LoggedWrite> sink;
-  private final FairQueue<LoggedWrite> writes =
-      new FairQueue<>(QUANTUM_BYTES, LoggedWrite::getSerializedSize);
+  private final Consumer<FlatWrite> sink;
+  private final FairQueue<FlatWrite> writes =
+      new FairQueue<>(QUANTUM_BYTES, FlatWrite::getSerializedSize);
   private final ArrayDeque<DelayedAction> actions = new ArrayDeque<>();
   private long releasedBytes;
 
-  WriteBacklog(Consumer<LoggedWrite> sink) {
+  WriteBacklog(Consumer<FlatWrite> sink) {
     this.sink = sink;
   }
 
@@ -32,14 +31,12 @@ final class WriteBacklog {
     return writes.getTotalCost();
   }
 
-  void addWrite(LoggedWrite write) {
-    if (write.getKeyHashesCount() == 0
-        && !write.getRequest().hasStage()
-        && write.getRequest().getConditionsCount() == 0) {
+  void addWrite(FlatWrite write) {
+    if (write.getKeyHashCount() == 0 && !write.hasStage() && write.getConditions().isEmpty()) {
       // A node takes the completion of an empty write as that of its whole window.
       runAfterBacklog(() -> sink.accept(write));
     } else {
-      writes.addItem(write.getRequest().getId().getClientId(), write);
+      writes.addItem(write.getId().getClientId(), write);
     }
   }
 
@@ -54,7 +51,7 @@ final class WriteBacklog {
 
   /** Passes the next write to the sink. The backlog must not be empty. */
   void releaseWrite() {
-    LoggedWrite write = writes.removeItem();
+    FlatWrite write = writes.removeItem();
     releasedBytes += write.getSerializedSize();
     sink.accept(write);
     while (!actions.isEmpty() && actions.element().dueBytes() <= releasedBytes) {

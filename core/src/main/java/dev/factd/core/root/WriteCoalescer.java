@@ -6,10 +6,11 @@ import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.PublicationSchedule;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.Condition;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.WriteRequest;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ final class WriteCoalescer {
   // One more write can merge all held writes into one entry, which must fit in a peer message.
   private static final long MAX_HELD_BYTES = Limits.MAX_MESSAGE_BYTES / 2;
 
-  private record HeldWrite(long order, long arrivalNanos, LoggedWrite write) {}
+  private record HeldWrite(long order, long arrivalNanos, FlatWrite write) {}
 
   /** Held writes that transitively share keys. They are published as one revision. */
   private static final class Group {
@@ -47,10 +48,9 @@ final class WriteCoalescer {
   private final EventLoop loop;
   private final EvidenceTable table;
   private final Map<String, Integer> holdPolicies;
-  private final Consumer<List<LoggedWrite>> publisher;
-  private final Long2ObjectLinkedOpenHashMap<HotKey> hotKeys = new Long2ObjectLinkedOpenHashMap<>();
-  private final Long2ObjectLinkedOpenHashMap<Group> groupsByKey =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private final Consumer<List<FlatWrite>> publisher;
+  private final HotKeyTable hotKeys;
+  private final Long2ObjectOpenHashMap<Group> groupsByKey = new Long2ObjectOpenHashMap<>();
   private final Set<Group> groups = new LinkedHashSet<>();
   private final ClosureHolds closureHolds = new ClosureHolds();
   private long heldBytes;
@@ -58,31 +58,34 @@ final class WriteCoalescer {
   private long totalHeldCount;
   private long totalHeldMillis;
 
-  WriteCoalescer(EventLoop loop, RootState state, Consumer<List<LoggedWrite>> publisher) {
+  WriteCoalescer(EventLoop loop, RootState state, Consumer<List<FlatWrite>> publisher) {
     this.loop = loop;
     this.table = state.table;
     this.holdPolicies = state.holdPolicies;
     this.publisher = publisher;
+    hotKeys = new HotKeyTable(loop.getNanoTime());
   }
 
-  void submitWrite(LoggedWrite write) {
+  /** {@code now} is a recent time of the loop. */
+  void submitWrite(FlatWrite write, long now) {
     if (hotKeys.isEmpty() && groups.isEmpty() && closureHolds.isEmpty()) {
       publisher.accept(List.of(write));
       return;
     }
-    long now = loop.getNanoTime();
     long[] keys = getKeys(write);
     boolean mustWait = false;
+    boolean hasHotKey = false;
     for (long key : keys) {
-      HotKey hotKey = hotKeys.get(key);
+      HotKey hotKey = hotKeys.findKey(key, now);
+      hasHotKey |= hotKey != null;
       mustWait |=
           groupsByKey.containsKey(key)
               || closureHolds.containsKey(key)
               || (hotKey != null && !hotKey.isQuiet(now));
     }
     if (!mustWait) {
-      for (long key : keys) {
-        recordPublication(key, now);
+      for (int index = 0; hasHotKey && index < keys.length; index++) {
+        recordPublication(keys[index], now);
       }
       publisher.accept(List.of(write));
       return;
@@ -93,7 +96,7 @@ final class WriteCoalescer {
     group.arrivalNanos = now;
     heldBytes += group.bytes;
     boolean joinsGroup = Arrays.stream(keys).anyMatch(groupsByKey::containsKey);
-    group.deadlineNanos = now + getMaxHoldNanos(write, joinsGroup);
+    group.deadlineNanos = now + getMaxHoldNanos(write.toMessage(), joinsGroup);
     for (long key : keys) {
       Group other = groupsByKey.get(key);
       if (other == null) {
@@ -121,9 +124,7 @@ final class WriteCoalescer {
 
   void recordReport(RepairReport report) {
     long now = loop.getNanoTime();
-    for (long keyHash : report.getRunningKeyHashesList()) {
-      hotKeys.computeIfAbsent(keyHash, _ -> new HotKey(now)).recordProgress(now);
-    }
+    hotKeys.recordReport(report, now);
     if (report.hasClosureHold()) {
       closureHolds.recordReport(report.getClosureHold(), now);
     }
@@ -148,15 +149,14 @@ final class WriteCoalescer {
       }
       hasClosureWrite |= isInClosure;
       for (long key : group.keys) {
-        HotKey hotKey = hotKeys.get(key);
-        if (hotKey != null && hotKey.announcedNanos != due) {
-          hotKey.announcedNanos = due;
+        HotKey hotKey = hotKeys.findKey(key, now);
+        if (hotKey != null && hotKey.recordAnnouncement(due)) {
           schedule.putRemainingNanos(key, due - now);
         }
       }
     }
     closureHolds.tick(now, hasClosureWrite);
-    hotKeys.values().removeIf(hotKey -> !hotKey.isRepairRunning(now) && hotKey.isQuiet(now));
+    hotKeys.tick(now);
     return schedule.build();
   }
 
@@ -171,7 +171,7 @@ final class WriteCoalescer {
   private long getHoldNanos(Group group, long now) {
     long remaining = 0;
     for (long key : group.keys) {
-      HotKey hotKey = hotKeys.get(key);
+      HotKey hotKey = hotKeys.findKey(key, now);
       if (hotKey != null) {
         remaining = Math.max(remaining, hotKey.getDueNanos(group.arrivalNanos, now) - now);
       }
@@ -179,17 +179,16 @@ final class WriteCoalescer {
     return remaining;
   }
 
-  private static long[] getKeys(LoggedWrite write) {
-    int changeCount = write.getKeyHashesCount();
-    WriteRequest request = write.getRequest();
-    long[] keys = new long[changeCount + request.getConditionsCount()];
-    Arrays.setAll(
-        keys,
-        index ->
-            index < changeCount
-                ? write.getKeyHashes(index)
-                : KeyHash.of(
-                    KeyHash.EVIDENCE, request.getConditions(index - changeCount).getKey()));
+  private static long[] getKeys(FlatWrite write) {
+    int changeCount = write.getKeyHashCount();
+    List<Condition> conditions = write.getConditions();
+    long[] keys = new long[changeCount + conditions.size()];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] =
+          index < changeCount
+              ? write.getKeyHash(index)
+              : KeyHash.of(KeyHash.EVIDENCE, conditions.get(index - changeCount).getKey());
+    }
     return keys;
   }
 
@@ -254,7 +253,7 @@ final class WriteCoalescer {
   }
 
   private void recordPublication(long key, long now) {
-    HotKey hotKey = hotKeys.get(key);
+    HotKey hotKey = hotKeys.findKey(key, now);
     if (hotKey != null) {
       hotKey.recordPublication(now);
     }
@@ -268,12 +267,12 @@ final class WriteCoalescer {
       recordPublication(key, now);
     }
     group.writes.sort(Comparator.comparingLong(HeldWrite::order));
-    List<LoggedWrite> writes = new ArrayList<>(group.writes.size());
+    List<FlatWrite> writes = new ArrayList<>(group.writes.size());
     for (HeldWrite held : group.writes) {
       int heldMillis = (int) TimeUnit.NANOSECONDS.toMillis(now - held.arrivalNanos());
       totalHeldCount += Math.min(1, heldMillis);
       totalHeldMillis += heldMillis;
-      writes.add(held.write().toBuilder().setHeldMs(heldMillis).build());
+      writes.add(FlatWrite.of(held.write().toMessage().toBuilder().setHeldMs(heldMillis).build()));
     }
     publisher.accept(writes);
   }

@@ -1,15 +1,15 @@
 package dev.factd.core.root;
 
 import dev.factd.core.table.KeyHash;
-import dev.factd.core.wire.LoggedWrite;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.WriteId;
-import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,27 +64,42 @@ final class WriteHistory {
   }
 
   /** Whether a flat write is no retry, and is neither expired, overtaken nor fenced. */
-  boolean isApplicable(LoggedWrite write) {
-    WriteId id = write.getRequest().getId();
-    if (findResult(id) != null || isExpired(id)) {
+  boolean isApplicable(FlatWrite write) {
+    WriteId id = write.getId();
+    if (results.hasResult(id) || isExpired(id)) {
       return false;
     }
-    for (int index = 0; index < write.getKeyHashesCount(); index++) {
-      if (isOvertaken(id, write.getKeyHashes(index))) {
+    if (!mayHaveLaterClaim(id)) {
+      return true;
+    }
+    for (int index = 0; index < write.getKeyHashCount(); index++) {
+      if (isOvertaken(id, write.getKeyHash(index))) {
         return false;
       }
     }
-    return !isFenced(write.getRequest(), write.getKeyHashesList());
+    return !isFenced(id, write.getConditions(), listKeyHashes(write));
+  }
+
+  private static List<Long> listKeyHashes(FlatWrite write) {
+    long[] hashes = new long[write.getKeyHashCount()];
+    Arrays.setAll(hashes, write::getKeyHash);
+    return LongArrayList.wrap(hashes);
   }
 
   /** Records a flat write that {@link #isApplicable}, and whose changes are all different puts. */
-  void addAppliedWrite(LoggedWrite write, WriteResponse response) {
-    WriteId id = write.getRequest().getId();
-    fenceAbandonedWrites(write.getRequest(), write.getKeyHashesList(), response.getRevision());
-    if (id.getOverlapsEarlierWrite()) {
-      for (long hash : write.getKeyHashesList()) {
-        claimKey(id, hash, response.getRevision(), /* isBeforeFormatThree= */ false);
-      }
+  void addAppliedWrite(FlatWrite write, WriteResponse response) {
+    WriteId id = write.getId();
+    long revision = response.getRevision();
+    if (write.getLastAbandonedSequence() != 0) {
+      fenceAbandonedWrites(
+          id,
+          write.getLastAbandonedSequence(),
+          write.getConditions(),
+          listKeyHashes(write),
+          revision);
+    }
+    for (int index = 0; id.getOverlapsEarlierWrite() && index < write.getKeyHashCount(); index++) {
+      claimKey(id, write.getKeyHash(index), revision, /* isBeforeFormatThree= */ false);
     }
     results.addResult(id, response, RootState.FORMAT_VERSION);
   }
@@ -115,13 +130,13 @@ final class WriteHistory {
     return true;
   }
 
-  /** Whether {@link #fenceAbandonedWrites} of a later write covers {@code request}. */
-  boolean isFenced(WriteRequest request, List<Long> keyHashes) {
-    if (!claims.mayHaveLaterClaim(request.getId())) {
+  /** Whether {@link #fenceAbandonedWrites} of a later write covers this one. */
+  boolean isFenced(WriteId id, List<Condition> conditions, List<Long> keyHashes) {
+    if (!claims.mayHaveLaterClaim(id)) {
       return false;
     }
-    for (long identity : listFences(request, keyHashes, CHANGE_FENCE, CONDITION_FENCE)) {
-      if (claims.hasLaterClaim(identity, request.getId().getSequence())) {
+    for (long identity : listFences(id, conditions, keyHashes, CHANGE_FENCE, CONDITION_FENCE)) {
+      if (claims.hasLaterClaim(identity, id.getSequence())) {
         return true;
       }
     }
@@ -129,16 +144,20 @@ final class WriteHistory {
   }
 
   /**
-   * Keeps the client's abandoned writes from testing a key that {@code request} changes, and from
+   * Keeps the client's abandoned writes from testing a key that this write changes, and from
    * changing a key that it tests. {@link #claimKey} orders only two changes of a key.
    */
-  void fenceAbandonedWrites(WriteRequest request, List<Long> keyHashes, long revision) {
-    WriteId id = request.getId();
-    long sequence = Math.min(request.getLastAbandonedSequence(), id.getSequence() - 1);
+  void fenceAbandonedWrites(
+      WriteId id,
+      long lastAbandonedSequence,
+      List<Condition> conditions,
+      List<Long> keyHashes,
+      long revision) {
+    long sequence = Math.min(lastAbandonedSequence, id.getSequence() - 1);
     if (sequence <= 0) {
       return;
     }
-    for (long identity : listFences(request, keyHashes, CONDITION_FENCE, CHANGE_FENCE)) {
+    for (long identity : listFences(id, conditions, keyHashes, CONDITION_FENCE, CHANGE_FENCE)) {
       if (!claims.hasLaterClaim(identity, sequence)) {
         claims.addClaim(identity, id.getClientId(), sequence + 1, revision);
       }
@@ -147,14 +166,18 @@ final class WriteHistory {
 
   /** Returns the identity of one claim for each changed key and each condition. */
   private static long[] listFences(
-      WriteRequest request, List<Long> keyHashes, long changedKeySalt, long testedKeySalt) {
-    long clientId = request.getId().getClientId();
-    long[] identities = new long[keyHashes.size() + request.getConditionsCount()];
+      WriteId id,
+      List<Condition> conditions,
+      List<Long> keyHashes,
+      long changedKeySalt,
+      long testedKeySalt) {
+    long clientId = id.getClientId();
+    long[] identities = new long[keyHashes.size() + conditions.size()];
     int index = 0;
     for (long hash : keyHashes) {
       identities[index++] = hashPair(clientId ^ changedKeySalt, hash);
     }
-    for (Condition condition : request.getConditionsList()) {
+    for (Condition condition : conditions) {
       identities[index++] =
           hashPair(clientId ^ testedKeySalt, KeyHash.of(KeyHash.EVIDENCE, condition.getKey()));
     }

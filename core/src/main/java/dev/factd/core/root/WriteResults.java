@@ -45,6 +45,12 @@ final class WriteResults {
   private HistoryRing ring = new HistoryRing(FIELD_COUNT);
   private long evictedThrough;
   private int oldEntryCount;
+  // The last search of a block, which the next write usually repeats. Valid until an entry is
+  // added.
+  private boolean hasLastSearch;
+  private long lastClientId;
+  private long lastBlockNumber;
+  private int lastNewestSlot;
 
   WriteResults(long evictedThrough) {
     this.evictedThrough = evictedThrough;
@@ -76,6 +82,10 @@ final class WriteResults {
     return ring.estimateHeapBytes();
   }
 
+  boolean hasResult(WriteId id) {
+    return findSlot(id) != NO_SLOT;
+  }
+
   @Nullable WriteResponse findResult(WriteId id) {
     int slot = findSlot(id);
     if (slot == NO_SLOT) {
@@ -100,7 +110,7 @@ final class WriteResults {
 
   private int findSlot(WriteId id) {
     long bit = getBit(id);
-    for (int slot = ring.findSlot(hashBlockId(id));
+    for (int slot = findNewestSlot(id);
         slot != NO_SLOT && (ring.getField(slot, BLOCK_FIELD) & bit << BLOCK_SIZE) != 0;
         slot = findPreviousSlot(slot)) {
       if ((ring.getField(slot, BLOCK_FIELD) & bit) != 0) {
@@ -108,6 +118,18 @@ final class WriteResults {
       }
     }
     return oldEntryCount == 0 ? NO_SLOT : ring.findSlot(WriteHistory.hashWriteId(id));
+  }
+
+  /** Returns the newest entry of the block of {@code id}. */
+  private int findNewestSlot(WriteId id) {
+    long blockNumber = Long.divideUnsigned(id.getSequence(), BLOCK_SIZE);
+    if (!hasLastSearch || lastClientId != id.getClientId() || lastBlockNumber != blockNumber) {
+      hasLastSearch = true;
+      lastClientId = id.getClientId();
+      lastBlockNumber = blockNumber;
+      lastNewestSlot = ring.findSlot(hashBlockId(id));
+    }
+    return lastNewestSlot;
   }
 
   private int findPreviousSlot(int slot) {
@@ -140,10 +162,9 @@ final class WriteResults {
   }
 
   private void addToBlock(WriteId id, long revision, long result) {
-    long identity = hashBlockId(id);
     long bit = getBit(id);
     long knownBit = bit << BLOCK_SIZE;
-    int newest = ring.findSlot(identity);
+    int newest = findNewestSlot(id);
     for (int slot = newest;
         slot != NO_SLOT && ring.getField(slot, REVISION_FIELD) == revision;
         slot = findPreviousSlot(slot)) {
@@ -159,7 +180,7 @@ final class WriteResults {
             ? 0
             : (ring.getAge(newest) + 1L) << DISTANCE_SHIFT
                 | (ring.getField(newest, BLOCK_FIELD) & KNOWN_WRITES_MASK);
-    addEntry(identity, revision, result, link | knownBit | bit);
+    addEntry(hashBlockId(id), revision, result, link | knownBit | bit);
   }
 
   /** Marks the result of {@code id}, unless it has been evicted, and returns the new response. */
@@ -192,6 +213,7 @@ final class WriteResults {
   }
 
   private void addEntry(long identity, long revision, long result, long block) {
+    hasLastSearch = false;
     int evictedSlot = ring.getNextEvictedSlot();
     if (evictedSlot != NO_SLOT) {
       evictedThrough = ring.getField(evictedSlot, REVISION_FIELD);

@@ -4,9 +4,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.protocol.WriteId;
-import dev.factd.protocol.WriteRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -25,9 +23,9 @@ final class WriteSequencer {
   private static final int OVERHEAD_BYTES = 1024;
 
   /** {@code missingIndex} is the index of the first previous sequence that is not admitted. */
-  private record DeferredWrite(LoggedWrite write, int missingIndex) {
+  private record DeferredWrite(FlatWrite write, int missingIndex) {
     long getMissingIdentity() {
-      return WriteHistory.hashWriteId(getPreviousId(write.getRequest(), missingIndex));
+      return WriteHistory.hashWriteId(getPreviousId(write, missingIndex));
     }
 
     long countBytes() {
@@ -36,71 +34,74 @@ final class WriteSequencer {
   }
 
   private final Predicate<WriteId> hasResult;
-  private final Consumer<LoggedWrite> sink;
+  private final Consumer<FlatWrite> sink;
 
   // Writes that are held or in flight. Their origins resend them until they are applied.
-  private final LongOpenHashSet queuedIdentities = new LongOpenHashSet();
+  private final WriteIdMap<Boolean> queuedIds = new WriteIdMap<>();
 
   private final Long2ObjectLinkedOpenHashMap<DeferredWrite> deferredWrites =
       new Long2ObjectLinkedOpenHashMap<>();
   private final SetMultimap<Long, Long> deferredIdentitiesByMissing = LinkedHashMultimap.create();
   private long deferredBytes;
 
-  WriteSequencer(Predicate<WriteId> hasResult, Consumer<LoggedWrite> sink) {
+  WriteSequencer(Predicate<WriteId> hasResult, Consumer<FlatWrite> sink) {
     this.hasResult = hasResult;
     this.sink = sink;
   }
 
-  static WriteId getPreviousId(WriteRequest request, int index) {
-    return request.getId().toBuilder().setSequence(request.getPreviousSequences(index)).build();
+  static WriteId getPreviousId(FlatWrite write, int index) {
+    return write.getId().toBuilder().setSequence(write.getPreviousSequences().get(index)).build();
   }
 
   /** {@code write} replaces a deferred attempt, whose previous writes may have failed since. */
-  void submitWrite(LoggedWrite write) {
-    long identity = WriteHistory.hashWriteId(write.getRequest().getId());
-    if (deferredWrites.containsKey(identity)) {
-      removeDeferredWrite(identity);
+  void submitWrite(FlatWrite write) {
+    WriteId id = write.getId();
+    if (!deferredWrites.isEmpty() && deferredWrites.containsKey(WriteHistory.hashWriteId(id))) {
+      removeDeferredWrite(WriteHistory.hashWriteId(id));
     }
-    if (!queuedIdentities.contains(identity) && admitOrDeferWrite(identity, write, 0)) {
-      resumeSuccessors(identity);
+    if (queuedIds.get(id) == null && admitOrDeferWrite(write, 0)) {
+      resumeSuccessors(id);
     }
   }
 
   /** An earlier leader may have admitted the write. */
   void onWriteApplied(WriteId id) {
-    long identity = WriteHistory.hashWriteId(id);
-    queuedIdentities.remove(identity);
-    resumeSuccessors(identity);
+    queuedIds.remove(id);
+    resumeSuccessors(id);
   }
 
   /** Returns whether the write was admitted. */
-  private boolean admitOrDeferWrite(long identity, LoggedWrite write, int firstIndex) {
-    WriteRequest request = write.getRequest();
-    for (int index = firstIndex; index < request.getPreviousSequencesCount(); index++) {
-      WriteId previousId = getPreviousId(request, index);
-      if (!queuedIdentities.contains(WriteHistory.hashWriteId(previousId))
-          && !hasResult.test(previousId)) {
-        deferWrite(identity, new DeferredWrite(write, index));
+  private boolean admitOrDeferWrite(FlatWrite write, int firstIndex) {
+    int previousCount = write.getPreviousSequences().size();
+    for (int index = firstIndex; index < previousCount; index++) {
+      WriteId previousId = getPreviousId(write, index);
+      if (queuedIds.get(previousId) == null && !hasResult.test(previousId)) {
+        deferWrite(WriteHistory.hashWriteId(write.getId()), new DeferredWrite(write, index));
         return false;
       }
     }
-    queuedIdentities.add(identity);
-    sink.accept(
-        request.getPreviousSequencesCount() == 0
-            ? write
-            : write.toBuilder().setRequest(request.toBuilder().clearPreviousSequences()).build());
+    queuedIds.put(write.getId(), true);
+    sink.accept(previousCount == 0 ? write : clearPreviousSequences(write.toMessage()));
     return true;
   }
 
-  private void resumeSuccessors(long identity) {
+  private static FlatWrite clearPreviousSequences(LoggedWrite write) {
+    return FlatWrite.of(
+        write.toBuilder()
+            .setRequest(write.getRequest().toBuilder().clearPreviousSequences())
+            .build());
+  }
+
+  private void resumeSuccessors(WriteId id) {
     if (deferredWrites.isEmpty()) {
       return;
     }
-    Queue<Long> successors = new ArrayDeque<>(deferredIdentitiesByMissing.get(identity));
+    Queue<Long> successors =
+        new ArrayDeque<>(deferredIdentitiesByMissing.get(WriteHistory.hashWriteId(id)));
     while (!successors.isEmpty()) {
       long successor = successors.remove();
       DeferredWrite deferred = removeDeferredWrite(successor);
-      if (admitOrDeferWrite(successor, deferred.write(), deferred.missingIndex())) {
+      if (admitOrDeferWrite(deferred.write(), deferred.missingIndex())) {
         successors.addAll(deferredIdentitiesByMissing.get(successor));
       }
     }

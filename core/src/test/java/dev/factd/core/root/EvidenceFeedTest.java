@@ -25,7 +25,7 @@ class EvidenceFeedTest {
 
   @Test
   void retainsOnlyThePayloadsOfAppliedEntries() {
-    List<WeakReference<RootEntry>> appliedEntries = new ArrayList<>();
+    List<WeakReference<DecodedEntry>> appliedEntries = new ArrayList<>();
     EvidenceFeed feed =
         new EvidenceFeed(
             0,
@@ -33,7 +33,8 @@ class EvidenceFeedTest {
             new StoppedLoop(),
             new HeapBudgets(),
             (revision, entry) -> {
-              assertThat(entry).isEqualTo(createEntry(revision));
+              assertThat(RootEntries.encodeEntry(entry.header(), entry.writes()))
+                  .isEqualTo(createEntry(revision).toByteArray());
               appliedEntries.add(new WeakReference<>(entry));
             });
 

@@ -74,7 +74,8 @@ class PlainPutsTest {
   @Example
   void newValuesArePublishedAndAnEqualValueIsLeftToTheGeneralPath() {
     EvidenceTable table = new EvidenceTable();
-    RootEntry entry = createEntry(FlatChange.encodeWrite(createPuts(1, "a", "b")));
+    DecodedEntry entry =
+        DecodedEntry.of(createEntry(FlatChange.encodeWrite(createPuts(1, "a", "b"))));
 
     assertThat(PlainPuts.scanEntry(table, 2, entry).tryPublishWrite(0)).isTrue();
     assertThat(PlainPuts.scanEntry(table, 3, entry).tryPublishWrite(0)).isFalse();

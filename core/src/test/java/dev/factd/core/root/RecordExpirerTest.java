@@ -12,6 +12,7 @@ import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -54,7 +55,7 @@ class RecordExpirerTest {
               .build());
       WriteRequest.Builder request = createPuts("rate", 1, 0);
       request.addConditionsBuilder().setKey("lock0").setVersion(version);
-      leader.submitWrite(FlatChange.encodeWrite(request.build()));
+      submitWrite(request.build());
       runTicks(1);
       applyEntries();
     }
@@ -114,7 +115,7 @@ class RecordExpirerTest {
   }
 
   private void submitPuts(String prefix, int recordCount, int ttlMillis) {
-    leader.submitWrite(FlatChange.encodeWrite(createPuts(prefix, recordCount, ttlMillis).build()));
+    submitWrite(createPuts(prefix, recordCount, ttlMillis).build());
     loop.runFor(0);
   }
 
@@ -126,6 +127,10 @@ class RecordExpirerTest {
       request.addChangesBuilder().getPutBuilder().setKey(prefix + index).setTtlMs(ttlMillis);
     }
     return request;
+  }
+
+  private void submitWrite(WriteRequest request) {
+    leader.submitWrites(List.of(FlatWrite.of(FlatChange.encodeWrite(request))));
   }
 
   private void runTicks(int tickCount) {

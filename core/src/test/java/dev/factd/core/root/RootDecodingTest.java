@@ -104,7 +104,7 @@ class RootDecodingTest {
     byte[] payload = entry.build().toByteArray();
     payload[random.nextInt(payload.length)] = (byte) random.nextInt();
     try {
-      state.applyEntry(revision, RootEntry.parseFrom(payload));
+      state.applyEntry(revision, RootEntries.decodeEntry(ByteString.copyFrom(payload)));
     } catch (InvalidProtocolBufferException _) {
       return;
     } catch (IllegalStateException e) {

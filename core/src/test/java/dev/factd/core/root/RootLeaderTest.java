@@ -118,7 +118,7 @@ class RootLeaderTest {
   }
 
   private void submitWrite(WriteRequest request) {
-    leader.submitWrite(FlatChange.encodeWrite(request));
+    leader.submitWrites(List.of(FlatWrite.of(FlatChange.encodeWrite(request))));
   }
 
   private WriteRequest createNestedWrite(int depth) {

@@ -2,6 +2,7 @@ package dev.factd.core.root;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.LoggedWrite;
@@ -36,19 +37,21 @@ class WriteCoalescerTest {
         new WriteCoalescer(
             new StoppedLoop(),
             new RootState(new EvidenceTable()),
-            writes -> entries.add(RootEntry.newBuilder().addAllWrites(writes).build()));
+            writes ->
+                entries.add(
+                    RootEntry.newBuilder()
+                        .addAllWrites(Lists.transform(writes, FlatWrite::toMessage))
+                        .build()));
     WriteRequest.Builder mergingWrite = WriteRequest.newBuilder();
     for (int index = 0; index < HOT_KEY_COUNT; index++) {
       String key = "rate/" + index;
       coalescer.recordReport(
           RepairReport.newBuilder().addRunningKeyHashes(KeyHash.of(KeyHash.EVIDENCE, key)).build());
-      coalescer.submitWrite(
-          FlatChange.encodeWrite(
-              WriteRequest.newBuilder().addChanges(createPut(key, VALUE)).build()));
+      submitWrite(coalescer, WriteRequest.newBuilder().addChanges(createPut(key, VALUE)).build());
       mergingWrite.addChanges(createPut(key, index < 7 ? VALUE : ByteString.EMPTY));
     }
 
-    coalescer.submitWrite(FlatChange.encodeWrite(mergingWrite.build()));
+    submitWrite(coalescer, mergingWrite.build());
 
     assertThat(entries.stream().mapToInt(RootEntry::getWritesCount).sum())
         .isEqualTo(HOT_KEY_COUNT + 1);
@@ -59,9 +62,8 @@ class WriteCoalescerTest {
   void renewalThatMakesANewVersionIsHeld() {
     WriteCoalescer coalescer = createCoalescerWithHotKey("heartbeat");
 
-    coalescer.submitWrite(FlatChange.encodeWrite(RENEWAL));
-    coalescer.submitWrite(
-        FlatChange.encodeWrite(RENEWAL.toBuilder().addConditions(HEARTBEAT_CONDITION).build()));
+    submitWrite(coalescer, RENEWAL);
+    submitWrite(coalescer, RENEWAL.toBuilder().addConditions(HEARTBEAT_CONDITION).build());
 
     assertThat(publishedWrites).containsExactly(FlatChange.encodeWrite(RENEWAL));
   }
@@ -69,14 +71,14 @@ class WriteCoalescerTest {
   @Test
   void renewalDoesNotPublishTheHeldWritesThatTestItsRecord() {
     WriteCoalescer coalescer = createCoalescerWithHotKey("rate");
-    coalescer.submitWrite(
-        FlatChange.encodeWrite(
-            WriteRequest.newBuilder()
-                .addChanges(createPut("rate", ByteString.EMPTY))
-                .addConditions(HEARTBEAT_CONDITION)
-                .build()));
+    submitWrite(
+        coalescer,
+        WriteRequest.newBuilder()
+            .addChanges(createPut("rate", ByteString.EMPTY))
+            .addConditions(HEARTBEAT_CONDITION)
+            .build());
 
-    coalescer.submitWrite(FlatChange.encodeWrite(RENEWAL));
+    submitWrite(coalescer, RENEWAL);
 
     assertThat(publishedWrites).isEmpty();
   }
@@ -91,10 +93,18 @@ class WriteCoalescerTest {
             .addWrites(FlatChange.encodeWrite(RENEWAL))
             .build());
     WriteCoalescer coalescer =
-        new WriteCoalescer(new StoppedLoop(), state, publishedWrites::addAll);
+        new WriteCoalescer(
+            new StoppedLoop(),
+            state,
+            writes -> writes.forEach(write -> publishedWrites.add(write.toMessage())));
     coalescer.recordReport(
         RepairReport.newBuilder().addRunningKeyHashes(KeyHash.of(KeyHash.EVIDENCE, key)).build());
     return coalescer;
+  }
+
+  private static void submitWrite(WriteCoalescer coalescer, WriteRequest request) {
+    coalescer.submitWrite(
+        FlatWrite.of(FlatChange.encodeWrite(request)), new StoppedLoop().getNanoTime());
   }
 
   private static Change createPut(String key, ByteString value) {

@@ -21,12 +21,16 @@ class WriteSequencerTest {
       new WriteSequencer(
           id -> appliedSequences.contains(id.getSequence()),
           write -> {
-            WriteRequest request = write.getRequest();
+            WriteRequest request = write.toMessage().getRequest();
             assertThat(request.getPreviousSequencesList()).isEmpty();
             admittedSequences.add(request.getId().getSequence());
           });
 
-  private static LoggedWrite createWrite(long sequence, Long... previousSequences) {
+  private static FlatWrite createWrite(long sequence, Long... previousSequences) {
+    return FlatWrite.of(createMessage(sequence, previousSequences));
+  }
+
+  private static LoggedWrite createMessage(long sequence, Long... previousSequences) {
     return FlatChange.encodeWrite(
         WriteRequest.newBuilder()
             .setId(WriteId.newBuilder().setClientId(1).setSequence(sequence))
@@ -53,7 +57,7 @@ class WriteSequencerTest {
     sequencer.submitWrite(createWrite(2, 1L));
 
     appliedSequences.add(1L);
-    sequencer.onWriteApplied(createWrite(1).getRequest().getId());
+    sequencer.onWriteApplied(createWrite(1).getId());
 
     assertThat(admittedSequences).containsExactly(2L);
   }
@@ -74,7 +78,8 @@ class WriteSequencerTest {
     ByteString value = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
     long writeCount = WriteSequencer.MAX_DEFERRED_BYTES / value.size();
     LongStream.range(2, 2 + writeCount)
-        .mapToObj(sequence -> createWrite(sequence, 1L).toBuilder().setChanges(value).build())
+        .mapToObj(sequence -> createMessage(sequence, 1L).toBuilder().setChanges(value).build())
+        .map(FlatWrite::of)
         .forEach(sequencer::submitWrite);
 
     sequencer.submitWrite(createWrite(1));
