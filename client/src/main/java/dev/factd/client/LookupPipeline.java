@@ -18,7 +18,8 @@ import java.util.function.Function;
 
 /**
  * Sends each lookup to a replica of its shard, in self-clocking batches: lookups go out at once
- * while few sends are unanswered, and otherwise collect until the next response.
+ * while few sends are unanswered, and otherwise collect until the next response. On congested
+ * nodes, a {@link LookupPacer} also spaces the sends.
  */
 final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
   /** Allows 200,000 lookups a second at a latency of 160 ms. */
@@ -39,6 +40,7 @@ final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
   private static final long MAX_IDLE_TICK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private final Map<NodeConnection, LookupStream> streams = new HashMap<>();
+  private final LookupPacer pacer = new LookupPacer(System.nanoTime());
 
   /** The times of the last sends, as a ring whose oldest element is at {@code sendIndex}. */
   private final long[] sendNanos = new long[MAX_UNANSWERED_SEND_COUNT];
@@ -132,17 +134,29 @@ final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
   @Override
   void handleSubmissions() {
     long nowNanos = System.nanoTime();
-    long delayNanos = getSendNanos(1) + holdNanos - nowNanos;
     boolean isWindowFull = answeredSendNanos - sendNanos[sendIndex] < 0;
-    isHolding =
-        isWindowFull && delayNanos > 0 && !cluster.isClosed() && !pendingCalls.hasFullBatch();
+    long delayNanos =
+        Math.max(
+            isWindowFull ? getSendNanos(1) + holdNanos - nowNanos : 0,
+            pacer.computeDelayNanos(pendingCalls.getShortestTimeoutNanos(), nowNanos));
+    isHolding = delayNanos > 0 && !cluster.isClosed() && !pendingCalls.hasFullBatch();
     if (!isHolding) {
+      pacer.recordSend(pendingCalls.getSubmittedNanos(), nowNanos);
       sendNanos[sendIndex] = nowNanos;
       sendIndex = (sendIndex + 1) % sendNanos.length;
       sendSubmissions();
     } else if (!isHoldTimerSet) {
       isHoldTimerSet = true;
+      pendingCalls.recordHold(nowNanos + delayNanos);
       cluster.schedule(this::handleHoldTimer, delayNanos);
+    }
+  }
+
+  /** The health of congested nodes changes often, which must not end a hold. */
+  @Override
+  void sendAfterChange() {
+    if (!isHolding) {
+      sendSubmissions();
     }
   }
 
@@ -175,6 +189,7 @@ final class LookupPipeline extends Pipeline<LookupResult, PendingLookup> {
         Math.max(
             Longs.constrainToRange(health.getRoundTripNanos() / 3, MIN_HOLD_NANOS, MAX_HOLD_NANOS),
             Math.min(health.getQueueingNanos(), MAX_CONGESTED_HOLD_NANOS));
+    pacer.recordMessage(lookups.size(), health.getQueueingNanos());
     streams
         .computeIfAbsent(attempt.node, node -> new LookupStream(this, node))
         .sendAttempt(attempt, lookups);

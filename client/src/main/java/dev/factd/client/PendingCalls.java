@@ -28,8 +28,10 @@ final class PendingCalls<R, C extends Call<R>> {
     void onFinish(C call, boolean isOutcomeUnknown);
   }
 
-  /** A batch takes calls for this long, so a call's timeout is at most this much too short. */
-  private static final long MAX_BATCH_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  // An unsent batch takes calls for this part of its timeout, by which their timeouts are too
+  // short.
+  private static final int BATCH_AGE_DIVISOR = 128;
+  private static final long MAX_BATCH_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Most batches finish within this time, and never need the timer of their deadline. */
   private static final long TIMER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -51,6 +53,9 @@ final class PendingCalls<R, C extends Call<R>> {
   private final Map<Object, Batch<C>> openBatchesByOptions = new HashMap<>();
   private final OverloadDetector overload = new OverloadDetector(System.nanoTime());
   private long admittedCount;
+  private long submittedNanos;
+  private long holdEndNanos = System.nanoTime();
+  private long shortestTimeoutNanos = Long.MAX_VALUE;
 
   /** A lower bound of {@code finishedCount}, which spares most reads of that contended field. */
   private long knownFinishedCount;
@@ -101,6 +106,8 @@ final class PendingCalls<R, C extends Call<R>> {
       batch.isSealed = batch.addCall(call) == maxBatchSize;
       needsDrain = !isDrainQueued || (batch.isSealed && !hasFullBatch);
       isDrainQueued = true;
+      submittedNanos = nowNanos;
+      shortestTimeoutNanos = Math.min(shortestTimeoutNanos, timeoutNanos);
       hasFullBatch |= batch.isSealed;
     }
     if (needsDrain && !starter.getAsBoolean()) {
@@ -113,16 +120,38 @@ final class PendingCalls<R, C extends Call<R>> {
     return hasFullBatch;
   }
 
+  /**
+   * The pipeline holds the unsent calls until {@code endNanos}, which is no sign of an overload.
+   */
+  synchronized void recordHold(long endNanos) {
+    holdEndNanos = endNanos;
+  }
+
+  private long getQueueDelayNanos(Batch<C> batch, long nowNanos) {
+    return Math.min(nowNanos - batch.startNanos, nowNanos - holdEndNanos);
+  }
+
+  /** Returns when the newest call was added. */
+  synchronized long getSubmittedNanos() {
+    return submittedNanos;
+  }
+
+  /** Covers the calls that were added since no batch was unsent. */
+  synchronized long getShortestTimeoutNanos() {
+    return shortestTimeoutNanos;
+  }
+
   /** Seals and returns the oldest unsent batch. After null, the next call runs the drain task. */
   synchronized @Nullable Batch<C> pollUnsentBatch() {
     Batch<C> batch = unsentBatches.peek();
     if (batch == null) {
       isDrainQueued = false;
       hasFullBatch = false;
+      shortestTimeoutNanos = Long.MAX_VALUE;
     } else {
       sealBatch(batch);
       long nowNanos = System.nanoTime();
-      overload.recordDequeue(nowNanos - batch.startNanos, nowNanos);
+      overload.recordDequeue(getQueueDelayNanos(batch, nowNanos), nowNanos);
     }
     return batch;
   }
@@ -172,7 +201,7 @@ final class PendingCalls<R, C extends Call<R>> {
   private @Nullable FactdException admitCall(C call, long nowNanos) {
     if (call.isSheddable
         && !unsentBatches.isEmpty()
-        && overload.shedCall(nowNanos - unsentBatches.element().startNanos, nowNanos)) {
+        && overload.shedCall(getQueueDelayNanos(unsentBatches.element(), nowNanos), nowNanos)) {
       return new RetryableException(
           ErrorCode.ERROR_CODE_OVERLOADED,
           "this client has been making calls faster than the cluster answers them for over 1 s");
@@ -195,7 +224,8 @@ final class PendingCalls<R, C extends Call<R>> {
     if (openBatch != null
         && !openBatch.isSealed
         && openBatch.timeoutNanos == timeoutNanos
-        && nowNanos - openBatch.startNanos < Math.min(MAX_BATCH_AGE_NANOS, timeoutNanos / 16)) {
+        && nowNanos - openBatch.startNanos
+            < Math.min(MAX_BATCH_AGE_NANOS, timeoutNanos / BATCH_AGE_DIVISOR)) {
       return openBatch;
     }
     Batch<C> batch = new Batch<>(options, nowNanos, timeoutNanos);

@@ -122,6 +122,11 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     sendSubmissions();
   }
 
+  /** Runs when the topology, a connection or a node's health may have changed. */
+  void sendAfterChange() {
+    sendSubmissions();
+  }
+
   /** Call it once, on the I/O thread. */
   final void start() {
     cluster.addListener(this);
@@ -133,7 +138,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     if (rejection != null) {
       pendingCalls.failAll(FactdException.fromStatus(rejection));
     }
-    sendSubmissions();
+    sendAfterChange();
   }
 
   @Override
@@ -270,8 +275,31 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
       if (delayNanos > 0) {
         tickTask.startAfter(delayNanos);
       }
-    } else if (awaitsOnlyOneNode() && attemptsByNode.containsKey(node)) {
-      tickTask.postpone(node.getHealth().getAllowedSilenceNanos());
+    } else {
+      scheduleTick();
+    }
+  }
+
+  /** Reads need no tick before one of their nodes is due for a probe, or becomes unresponsive. */
+  private void scheduleTick() {
+    if (isWaitingForWindow || !retries.isEmpty() || policy.isChange()) {
+      tickTask.start();
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    long delayNanos = Long.MAX_VALUE;
+    for (Map.Entry<NodeConnection, Set<Attempt<C>>> entry : attemptsByNode.entrySet()) {
+      if (!entry.getValue().isEmpty()) {
+        long sentNanos = entry.getValue().iterator().next().sentNanos;
+        delayNanos =
+            Math.min(
+                delayNanos, entry.getKey().getHealth().getCheckDelayNanos(nowNanos, sentNanos));
+      }
+    }
+    if (delayNanos <= TICK_INTERVAL.toNanos()) {
+      tickTask.start();
+    } else if (delayNanos != Long.MAX_VALUE) {
+      tickTask.postpone(delayNanos);
     }
   }
 
@@ -282,7 +310,7 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     if (health != null && health.isResponsive() && !policy.isChange()) {
       tickTask.startAfter(health.getAllowedSilenceNanos());
     } else {
-      tickTask.start();
+      scheduleTick();
     }
   }
 
@@ -368,7 +396,10 @@ abstract class Pipeline<R, C extends Call<R>> implements Cluster.Listener {
     retries.sendRetries(nowNanos, this::sendCalls);
     window.reopenIfStalled(nowNanos);
     resumeSending();
-    return needsTick();
+    if (needsTick()) {
+      scheduleTick();
+    }
+    return false;
   }
 
   private boolean needsTick() {

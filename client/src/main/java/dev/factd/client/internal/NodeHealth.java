@@ -119,22 +119,40 @@ public final class NodeHealth {
     setState(nowNanos, true, isSlow);
   }
 
-  /** Call every few milliseconds while a request sent at {@code sentNanos} has no response. */
+  /**
+   * Call after each {@link #getCheckDelayNanos}, or more often, while a request sent at {@code
+   * sentNanos} has no response.
+   */
   public void checkProgress(long nowNanos, long sentNanos) {
-    long silenceNanos =
-        Longs.min(nowNanos - sentNanos, nowNanos - responseNanos, nowNanos - requestNanos);
-    if (!isProbing) {
-      // The probes for a request that keeps waiting back off exponentially.
-      long allowedNanos =
-          Longs.constrainToRange(
-              responseNanos - requestNanos, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
-      if (isResponsive && silenceNanos > allowedNanos + roundTripNanos) {
-        sendProbe(nowNanos);
-      }
-    } else if (Math.min(nowNanos - responseNanos, nowNanos - probeNanos)
-        > PROBE_MARGIN_NANOS + 2 * roundTripNanos) {
-      setState(nowNanos, false, isSlow);
+    if (getRemainingSilenceNanos(nowNanos, sentNanos) >= 0) {
+      return;
     }
+    if (isProbing) {
+      setState(nowNanos, false, isSlow);
+    } else if (isResponsive) {
+      sendProbe(nowNanos);
+    }
+  }
+
+  /** Returns when {@link #checkProgress} is due, or 0 for an unresponsive node. */
+  public long getCheckDelayNanos(long nowNanos, long sentNanos) {
+    return isResponsive
+        ? Math.min(getRemainingSilenceNanos(nowNanos, sentNanos), getAllowedSilenceNanos())
+        : 0;
+  }
+
+  /** Returns the time until the node gets a probe, or until an outstanding probe is overdue. */
+  private long getRemainingSilenceNanos(long nowNanos, long sentNanos) {
+    if (isProbing) {
+      return PROBE_MARGIN_NANOS
+          + 2 * roundTripNanos
+          - Math.min(nowNanos - responseNanos, nowNanos - probeNanos);
+    }
+    // The probes for a request that keeps waiting back off exponentially.
+    return Longs.constrainToRange(
+            responseNanos - requestNanos, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS)
+        + roundTripNanos
+        - Longs.min(nowNanos - sentNanos, nowNanos - responseNanos, nowNanos - requestNanos);
   }
 
   /** Sends a probe, unless one is outstanding or was just sent. */

@@ -61,6 +61,18 @@ class NodeHealthTest {
     assertThat(health.isResponsive()).isFalse();
   }
 
+  @Test
+  void checksAtTheirDueTimesDetectASilentNodeAsEarly() {
+    health.recordRequest(0);
+    int checkCount = 0;
+    for (; health.isResponsive() && checkCount < 100; checkCount++) {
+      nowNanos += health.getCheckDelayNanos(nowNanos, 0) + 1;
+      health.checkProgress(nowNanos, 0);
+    }
+    assertThat(checkCount).isEqualTo(3);
+    assertThat(nowNanos).isLessThan(MILLISECONDS.toNanos(16));
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1", "20, 32"})
   void fastResponsesReplaceMostProbes(int latencyMillis, int expectedProbeCount) {
