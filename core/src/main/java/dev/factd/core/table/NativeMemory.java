@@ -13,7 +13,9 @@ public final class NativeMemory {
    */
   public static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
-  private static final long UNLIKELY_VALUE = 0x9E37_79B9_7F4A_7C15L;
+  // The compiler would drop the comparison of a constant with a value of a narrower type.
+  @SuppressWarnings("FieldCanBeFinal")
+  private static long unlikelyValue = 0x9E37_79B9_7F4A_7C15L;
 
   @SuppressWarnings("unused") // Only the write matters.
   private static volatile long retainedValue;
@@ -65,7 +67,7 @@ public final class NativeMemory {
    * even a volatile one, and the processor runs ahead of this predictable branch.
    */
   public static void retainLoad(long value) {
-    if (value == UNLIKELY_VALUE) {
+    if (value == unlikelyValue) {
       retainedValue = value;
     }
   }

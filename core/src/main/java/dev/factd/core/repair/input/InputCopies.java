@@ -27,7 +27,10 @@ public final class InputCopies {
   static final long ABSENT = -1;
 
   private static final int STRIPE_COUNT = 8;
-  private static final int MAX_PAGE_BYTES = 16 << 10;
+
+  // The headers of few pages stay in the CPU cache.
+  private static final int MAX_PAGE_BYTES = 128 << 10;
+  private static final int MAX_SMALL_COPY_BYTES = 4 << 10;
   private static final int MIN_PAGE_COUNT = 16;
   private static final int CACHE_LINE_BYTES = 64;
   // A slot in the map of positions.
@@ -115,20 +118,6 @@ public final class InputCopies {
       return number;
     }
 
-    void prefetchCopy(long hash) {
-      long position = positions.get(hash);
-      Page page = position == 0 ? null : findPage((int) (position >>> 32));
-      if (page != null) {
-        // The page may have replaced that of the copy.
-        byte[] bytes = page.copies.getArray();
-        int last = bytes.length - 1;
-        NativeMemory.retainLoad(
-            bytes[Math.min((int) position, last)]
-                ^ bytes[Math.min((int) position + CACHE_LINE_BYTES, last)]
-                ^ bytes[Math.min((int) position + 2 * CACHE_LINE_BYTES, last)]);
-      }
-    }
-
     synchronized void addCopyIfNewer(long hash, byte[] key, byte[] record, long checkedRevision) {
       long position = positions.get(hash);
       if (position == 0
@@ -143,7 +132,7 @@ public final class InputCopies {
       long maxBytes = getMaxStripeBytes();
       int pageBytes = (int) Math.min(MAX_PAGE_BYTES, maxBytes / MIN_PAGE_COUNT);
       int copyBytes = MAX_HEADER_BYTES + key.length + record.length;
-      boolean isLarge = copyBytes > pageBytes / 4;
+      boolean isLarge = copyBytes > Math.min(pageBytes / 4, MAX_SMALL_COPY_BYTES);
       int pageNumber = openPageNumber;
       int index = pageNumber - firstPageNumber;
       Page page = index >= pageCount / 2 && index < pageCount ? getPage(pageNumber) : null;
@@ -219,7 +208,27 @@ public final class InputCopies {
   /** Starts to load the copies of a few facts into the CPU cache, so that their misses overlap. */
   void prefetchCopies(LongList hashes) {
     hashes.forEach(hash -> getStripe(hash).positions.prefetch(hash));
-    hashes.forEach(hash -> getStripe(hash).prefetchCopy(hash));
+    byte[][] arrays = new byte[hashes.size()][];
+    int[] offsets = new int[hashes.size()];
+    int count = 0;
+    for (int index = 0; index < hashes.size(); index++) {
+      Stripe stripe = getStripe(hashes.getLong(index));
+      long position = stripe.positions.get(hashes.getLong(index));
+      Page page = position == 0 ? null : stripe.findPage((int) (position >>> 32));
+      if (page != null) {
+        arrays[count] = page.copies.getArray();
+        offsets[count++] = (int) position;
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      // Another page may have replaced that of the copy.
+      byte[] bytes = arrays[index];
+      int last = bytes.length - 1;
+      NativeMemory.retainLoad(
+          bytes[Math.min(offsets[index], last)]
+              ^ bytes[Math.min(offsets[index] + CACHE_LINE_BYTES, last)]
+              ^ bytes[Math.min(offsets[index] + 2 * CACHE_LINE_BYTES, last)]);
+    }
   }
 
   private long getMaxStripeBytes() {
