@@ -21,10 +21,8 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -268,9 +266,7 @@ public final class InputSubscriber {
     } else if (update.hasNextPart() && !update.getNextPart().equals(input.nextPart)) {
       importPart(input, update, message);
     }
-    Set<Runnable> listeners = input.listeners;
-    input.listeners = new LinkedHashSet<>(2);
-    listeners.forEach(Runnable::run);
+    input.notifyListeners();
   }
 
   /** Logs a part of an input's segments, and requests the next one when they have applied. */

@@ -35,7 +35,7 @@ public final class InputWait {
     for (; blockerIndex < inputs.size(); blockerIndex++) {
       RequestedInput input = inputs.get(blockerIndex);
       if (!input.isDelivered() && isNeeded.test(input)) {
-        input.listeners.add(onChange);
+        input.addListener(onChange);
         return input;
       }
     }
@@ -54,7 +54,7 @@ public final class InputWait {
   /** {@code listener} runs at the next change of each input. */
   public void setBatchListener(Runnable listener) {
     batchListener = listener;
-    inputs.forEach(input -> input.listeners.add(listener));
+    inputs.forEach(input -> input.addListener(listener));
   }
 
   public boolean hasBatchListener() {
@@ -63,7 +63,7 @@ public final class InputWait {
 
   public void removeBatchListener() {
     if (batchListener != null) {
-      inputs.forEach(input -> input.listeners.remove(batchListener));
+      inputs.forEach(input -> input.removeListener(batchListener));
       batchListener = null;
     }
   }
@@ -94,7 +94,7 @@ public final class InputWait {
     removeBatchListener();
     subscriber.updateWaitCounts(-1, -inputs.size());
     for (RequestedInput input : inputs) {
-      input.listeners.remove(onChange);
+      input.removeListener(onChange);
       subscriber.updateUsers(input, -1, isAwaited ? -1 : 0);
     }
   }

@@ -15,8 +15,9 @@ public final class RequestedInput {
   final InputRef ref;
   int shard;
 
-  /** Each runs once, at the next change of the status. */
-  Set<Runnable> listeners = new LinkedHashSet<>(2);
+  // Each runs once, at the next change of the status. Most inputs have one listener, and no set.
+  private @Nullable Runnable firstListener;
+  private @Nullable Set<Runnable> laterListeners;
 
   InputStatus status = InputStatus.INPUT_STATUS_UNKNOWN;
   @Nullable String failure;
@@ -46,6 +47,38 @@ public final class RequestedInput {
   RequestedInput(InputRef ref, int shard) {
     this.ref = ref;
     this.shard = shard;
+  }
+
+  void addListener(Runnable listener) {
+    if (firstListener == null && laterListeners == null) {
+      firstListener = listener;
+    } else if (!listener.equals(firstListener)) {
+      if (laterListeners == null) {
+        laterListeners = new LinkedHashSet<>();
+      }
+      laterListeners.add(listener);
+    }
+  }
+
+  void removeListener(Runnable listener) {
+    if (listener.equals(firstListener)) {
+      firstListener = null;
+    } else if (laterListeners != null) {
+      laterListeners.remove(listener);
+    }
+  }
+
+  void notifyListeners() {
+    Runnable first = firstListener;
+    Set<Runnable> later = laterListeners;
+    firstListener = null;
+    laterListeners = null;
+    if (first != null) {
+      first.run();
+    }
+    if (later != null) {
+      later.forEach(Runnable::run);
+    }
   }
 
   public InputRef getRef() {
