@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 # Seconds after the start of the measurement.
-PHASES = {"storms": (10, 31), "steady": (32, 37), "slow": (38, 46)}
+PHASES = {"storms": (17, 38), "slow": (38, 46)}
 
 
 def read_cpu_seconds(process_ids):

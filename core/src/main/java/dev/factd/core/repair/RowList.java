@@ -108,6 +108,7 @@ final class RowList {
   final int head;
   Key key;
   int rowCount;
+  final InputReadAhead.Position readAheadPosition = new InputReadAhead.Position();
 
   /** See {@link Task#needsOwnFlow}. */
   boolean needsOwnFlow;

@@ -112,7 +112,9 @@ public final class ShardRepairs {
     finder = new StaleFinder(term, index);
     subscriber = new InputSubscriber(term, host, resolver, budgets);
     backlog = new Backlog(causes, watermark, queue, subscriber.getWatches(), windowSize);
-    TaskLoader loader = new TaskLoader(term, backlog, tasks, queue, resolver, windowSize);
+    InputReadAhead readAhead = new InputReadAhead(term, host, backlog, resolver);
+    TaskLoader loader =
+        new TaskLoader(term, backlog, tasks, queue, resolver, readAhead, windowSize);
     window = new TaskWindow(term, tasks, causes, backlog, outcomes, subscriber, windowSize);
     waits =
         new InputWaits(

@@ -23,6 +23,7 @@ final class TaskLoader {
   private final TaskTable tasks;
   private final TaskQueue queue;
   private final InputResolver resolver;
+  private final InputReadAhead readAhead;
   private final LongSupplier windowSize;
 
   TaskLoader(
@@ -31,6 +32,7 @@ final class TaskLoader {
       TaskTable tasks,
       TaskQueue queue,
       InputResolver resolver,
+      InputReadAhead readAhead,
       LongSupplier windowSize) {
     this.term = term;
     this.backlog = backlog;
@@ -38,6 +40,7 @@ final class TaskLoader {
     this.tasks = tasks;
     this.queue = queue;
     this.resolver = resolver;
+    this.readAhead = readAhead;
     this.windowSize = windowSize;
   }
 
@@ -83,6 +86,7 @@ final class TaskLoader {
       }
     }
     if (list.rowCount > 0) {
+      readAhead.advanceList(list, hashes.size());
       queue.addList(list);
     }
   }
