@@ -24,6 +24,8 @@ public final class ClosureIndex {
 
   static final long OWNER_MASK = 0xFFFF_FFFFL;
 
+  private static final int PREFETCH_GROUP_SIZE = 64;
+
   final PostingTable factPostings = new PostingTable();
   final PostingTable groupPostings = new PostingTable();
   private final PrefixFilter filter = new PrefixFilter(factPostings, groupPostings);
@@ -86,6 +88,23 @@ public final class ClosureIndex {
   /** If not, a {@link DependentSearch} for the changed key would find nothing in this index. */
   public boolean mayHaveDependents(long hash) {
     return KeyHash.getKind(hash) != KeyHash.EVIDENCE || filter.mayContain(getPrefix(hash));
+  }
+
+  /**
+   * Call before {@link #mayHaveDependents} of each of {@code hashes} in turn. The cache misses of a
+   * group then overlap.
+   */
+  void prefetchKeyGroup(long[] hashes, int index) {
+    if (index % PREFETCH_GROUP_SIZE == 0) {
+      for (int next = index; next < Math.min(hashes.length, index + PREFETCH_GROUP_SIZE); next++) {
+        filter.prefetch(getPrefix(hashes[next]));
+      }
+    }
+  }
+
+  /** See {@link PrefixFilter#expectTests}. */
+  void expectTests(long count) {
+    filter.expectTests(count);
   }
 
   private static boolean hasPosting(long keyHash, long factHash) {

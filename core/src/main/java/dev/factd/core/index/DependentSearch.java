@@ -22,6 +22,9 @@ public final class DependentSearch {
   /** The cache misses of a batch overlap. */
   public static final int BATCH_SIZE = 64;
 
+  private static final int MIN_LARGE_COUNT = 512;
+  private static final int MAX_READ_AHEAD_PAGE_COUNT = 4;
+
   private final EvidenceTable evidence;
   private final RecordTable facts;
   private final ClosureIndex stored;
@@ -46,6 +49,33 @@ public final class DependentSearch {
 
   public boolean isFinished() {
     return ranges.isEmpty() && postings.isEmpty();
+  }
+
+  /** Reads enough postings to decide {@link #isLarge}, unless they are in many groups. */
+  public void readAhead() {
+    for (int count = 0;
+        count < MAX_READ_AHEAD_PAGE_COUNT && !ranges.isEmpty() && postings.size() < MIN_LARGE_COUNT;
+        count++) {
+      readPage();
+    }
+  }
+
+  /** Whether many facts or groups remain. Call {@link #readAhead} first. */
+  public boolean isLarge() {
+    return postings.size() + ranges.size() / 2 >= MIN_LARGE_COUNT;
+  }
+
+  /**
+   * Moves the remaining facts to a new search. Further keys of this one still skip their groups.
+   */
+  public DependentSearch takeRemainder() {
+    DependentSearch remainder = new DependentSearch(evidence, facts, stored, unlogged);
+    remainder.ranges.addAll(ranges);
+    remainder.postings.addAll(postings);
+    remainder.unloggedOwners = unloggedOwners;
+    ranges.clear();
+    postings.clear();
+    return remainder;
   }
 
   void clear() {
@@ -142,8 +172,18 @@ public final class DependentSearch {
   }
 
   private void readPage() {
+    int firstIndex = postings.size();
     long last = ranges.popLong();
     long cursor = stored.factPostings.collectPage(ranges.popLong(), last, postings);
+    if (!unloggedOwners.isEmpty()) {
+      int keptCount = firstIndex;
+      for (int index = firstIndex; index < postings.size(); index++) {
+        if (!unloggedOwners.contains(postings.getLong(index) & OWNER_MASK)) {
+          postings.set(keptCount++, postings.getLong(index));
+        }
+      }
+      postings.size(keptCount);
+    }
     if (cursor != PostingTable.END) {
       pushRange(cursor, last);
     }
@@ -166,9 +206,6 @@ public final class DependentSearch {
   public void collectBatch(LongList output) {
     if (postings.isEmpty() && !ranges.isEmpty()) {
       readPage();
-      if (!unloggedOwners.isEmpty()) {
-        postings.removeIf((long posting) -> unloggedOwners.contains(posting & OWNER_MASK));
-      }
     }
     int count = Math.min(BATCH_SIZE, postings.size());
     for (int index = 0; index < count; index++) {

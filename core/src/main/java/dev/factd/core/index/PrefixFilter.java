@@ -1,5 +1,6 @@
 package dev.factd.core.index;
 
+import dev.factd.core.table.NativeMemory;
 import dev.factd.core.table.PostingTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * search about a microsecond.
  *
  * <p>A removal leaves its bits set. So a full filter is built again from the postings, but only
- * while it is tested: that of a follower rarely is. One thread uses an instance.
+ * while keys change: a bulk load of facts needs none. One thread uses an instance.
  */
 final class PrefixFilter {
   private static final long END_POSTING = 1L << 62;
@@ -76,6 +77,17 @@ final class PrefixFilter {
     }
     if (rebuilt != null) {
       rebuilt.add(posting);
+    }
+  }
+
+  /** A follower tests few of the changed keys, but all recent ones at once if it is elected. */
+  void expectTests(long count) {
+    testCount += count;
+  }
+
+  void prefetch(long prefix) {
+    if (current != null) {
+      NativeMemory.retainLoad(current.words[current.getIndex(prefix & (END_POSTING - 1))]);
     }
   }
 

@@ -68,6 +68,8 @@ public final class ReplicaIndex implements FactStore.Listener {
 
   // The last revision at each of the recent ticks.
   private final LongArrayFIFOQueue tickRevisions = new LongArrayFIFOQueue();
+  // The totalBytes of the last change at the last tick.
+  private long tickBytes;
 
   // The tags below these cursors have been indexed, or checked by the last pass.
   private long indexedSegmentCursor;
@@ -122,6 +124,11 @@ public final class ReplicaIndex implements FactStore.Listener {
   /** See {@link ClosureIndex#mayHaveDependents}. */
   public boolean mayHaveDependents(long hash) {
     return closures.mayHaveDependents(hash);
+  }
+
+  /** See {@link ClosureIndex#prefetchKeyGroup}. */
+  public void prefetchKeyGroup(long[] hashes, int index) {
+    closures.prefetchKeyGroup(hashes, index);
   }
 
   /** The search also covers the runs in {@code unlogged}, which no record has yet. */
@@ -280,6 +287,8 @@ public final class ReplicaIndex implements FactStore.Listener {
     }
     skipRepairedChanges();
     ChangeQueue.Node last = changes.getLast();
+    closures.expectTests((last.totalBytes - tickBytes) / Long.BYTES);
+    tickBytes = last.totalBytes;
     tickRevisions.enqueue(last.revision);
     if (tickRevisions.size() > SEARCH_DELAY_TICK_COUNT) {
       dueRevision = Math.max(dueRevision, tickRevisions.dequeueLong());
@@ -334,6 +343,7 @@ public final class ReplicaIndex implements FactStore.Listener {
         budget -= page.size();
         checkDependents();
       } else if (nextKeyIndex < change.hashes.length) {
+        closures.prefetchKeyGroup(change.hashes, nextKeyIndex);
         long hash = change.hashes[nextKeyIndex++];
         if (!closures.mayHaveDependents(hash)) {
           budget += nextKeyIndex % FILTERED_KEYS_PER_SEARCH == 0 ? 0 : 1;

@@ -9,6 +9,7 @@ import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.repair.index.CandidateBatch;
 import dev.factd.core.repair.index.StaleFinder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Predicate;
 
 /**
  * Takes the batches of the {@link StaleFinder} in bounded steps. A fact that has become stale goes
@@ -19,6 +20,9 @@ final class CandidateChecker {
   private static final int STEP_SIZE = 256;
   // A waiting lookup's repairs queue behind some 25 steps. See journal/waiting-lookups.md.
   private static final int STORM_STEP_SIZE = 64;
+  // A step that has waited for a busy loop grows, so that a search keeps its share of the time.
+  private static final int MAX_STEP_SIZE = 1024;
+  private static final long WAIT_NANOS_PER_CANDIDATE = 2_000;
   // A shard may have this many stale facts, however short of memory its node is.
   private static final int MIN_STALE_COUNT = 1024;
 
@@ -36,6 +40,7 @@ final class CandidateChecker {
   private final CandidateBatch batch = new CandidateBatch();
   private final RecordBuffer buffer = new RecordBuffer();
   private boolean isFindingStorm;
+  private long queuedNanos;
 
   CandidateChecker(
       LeaderTerm term,
@@ -58,7 +63,8 @@ final class CandidateChecker {
     this.leases = leases;
     this.starvedTasks = starvedTasks;
     this.admission = admission;
-    this.step = new CoalescedTask(term.loop(), this::runStep);
+    this.step =
+        new CoalescedTask(term.loop(), () -> runStep(term.loop().getNanoTime() - queuedNanos));
   }
 
   /** Whether the last step found many stale facts, and the search goes on. */
@@ -68,18 +74,40 @@ final class CandidateChecker {
 
   void queueStep() {
     // A step may log deletes and redefinitions.
-    if (finder.hasWork() && !term.log().isFull()) {
+    if (!step.isPending() && finder.hasWork() && !term.log().isFull()) {
+      queuedNanos = term.loop().getNanoTime();
       step.queueRun();
     }
   }
 
   void runStep() {
+    runStep(0);
+  }
+
+  private void runStep(long waitNanos) {
     int staleCount = staleFacts.getCount();
     // The search waits until repairs have freed rows. Deletes go on, since they end a shortage.
     boolean isPaused = staleCount >= MIN_STALE_COUNT && !admission.hasCapacityForRows();
-    int stepSize = isFindingStorm ? STORM_STEP_SIZE : STEP_SIZE;
-    int budget = stepSize;
-    while (budget > 0 && (isPaused ? finder.findDefinition(batch) : finder.findBatch(batch))) {
+    int minStepSize = isFindingStorm ? STORM_STEP_SIZE : STEP_SIZE;
+    int stepSize = Math.clamp(waitNanos / WAIT_NANOS_PER_CANDIDATE, minStepSize, MAX_STEP_SIZE);
+    boolean isDrained =
+        checkBatches(isPaused ? finder::findDefinition : finder::findBatch, stepSize);
+    if (!isPaused && !term.log().isFull()) {
+      checkBatches(finder::findLargeBatch, stepSize);
+    }
+    int addedCount = Math.max(0, staleFacts.getCount() - staleCount);
+    admission.recordAddedRows(addedCount);
+    isFindingStorm = finder.hasWork() && addedCount >= minStepSize / (isFindingStorm ? 8 : 4);
+    finder.endTurn();
+    if (!isPaused || !isDrained) {
+      queueStep();
+    }
+  }
+
+  /** Checks about {@code count} candidates. Returns whether {@code source} had fewer. */
+  private boolean checkBatches(Predicate<CandidateBatch> source, int count) {
+    int budget = count;
+    while (budget > 0 && source.test(batch)) {
       LongArrayList hashes = batch.getFactHashes();
       budget -= 1 + hashes.size();
       switch (batch.getKind()) {
@@ -100,13 +128,7 @@ final class CandidateChecker {
         case FUNCTION_VERSION -> staleFacts.queueFactsOfReplacedVersions();
       }
     }
-    int addedCount = Math.max(0, staleFacts.getCount() - staleCount);
-    admission.recordAddedRows(addedCount);
-    isFindingStorm = finder.hasWork() && addedCount >= stepSize / (isFindingStorm ? 8 : 4);
-    finder.endTurn();
-    if (!isPaused || budget <= 0) {
-      queueStep();
-    }
+    return budget > 0;
   }
 
   /** Applies a change to a fact that is already stale. Returns false if its record must be read. */

@@ -1,5 +1,6 @@
 package dev.factd.core.repair.index;
 
+import com.google.common.collect.Iterables;
 import dev.factd.core.index.DependentSearch;
 import dev.factd.core.index.ReplicaIndex;
 import dev.factd.core.log.LeaderTerm;
@@ -7,7 +8,6 @@ import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.LongTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first stage of a repair: turns changes into batches of candidates. It starts from those that
  * the {@link ReplicaIndex} has listed. Lookups never depend on it: they check closures themselves.
+ *
+ * <p>A key with many dependents moves to a job of its own, in a second queue. So a storm does not
+ * wait behind ordinary keys, nor they behind it. See journal/index-at-the-limits.md.
  */
 public final class StaleFinder {
   // Pseudo-keys that stand for a cause of staleness. Their kind is that of a segment.
@@ -25,8 +28,11 @@ public final class StaleFinder {
   public static final long BULK_KEY = 11;
 
   private static final int PAGE_SIZE = 256;
-  // The keys of a larger revision are one cause, and their writes are held only for starved facts.
+  // If more keys of a revision may have dependents here, those with few are one cause, and their
+  // writes are held only for starved facts.
   private static final int MAX_CAUSES_PER_REVISION = 1024;
+  // Each holds a page of postings. Further searches stay in the jobs of their revisions.
+  private static final int MAX_LARGE_JOB_COUNT = 32;
 
   /** A revision whose dependents are being checked. */
   private final class Job {
@@ -36,8 +42,7 @@ public final class StaleFinder {
     final long previousRevision;
 
     final LongList changedHashes;
-    final boolean isBulk;
-    final DependentSearch search = index.createSearch();
+    final DependentSearch search;
     int nextChange;
     // The changes before it have had their turn in findDefinition.
     int nextDefinition;
@@ -47,11 +52,21 @@ public final class StaleFinder {
     /** The facts that the search has visited were checked at this revision or a later one. */
     long visitedRevision;
 
-    Job(long previousRevision, long revision, LongList changedHashes, boolean isBulk) {
-      this.isBulk = isBulk;
+    Job(long previousRevision, long revision, LongList changedHashes, DependentSearch search) {
       this.revision = revision;
       this.previousRevision = previousRevision;
       this.changedHashes = changedHashes;
+      this.search = search;
+    }
+
+    /** Moves the running search to a new job. */
+    Job splitSearch() {
+      LongList keys = LongList.of(changedHashes.getLong(nextChange - 1));
+      Job job = new Job(previousRevision, revision, keys, search.takeRemainder());
+      job.nextChange = 1;
+      job.cause = cause;
+      job.kind = kind;
+      return job;
     }
 
     boolean isFinished() {
@@ -69,6 +84,7 @@ public final class StaleFinder {
   private final LeaderTerm term;
   private final DependencyIndex index;
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
+  private final ArrayDeque<Job> largeJobs = new ArrayDeque<>();
   // A key has at most one search that has not started and one that has, which bounds the jobs.
   private final LongSet unstartedKeys = new LongOpenHashSet();
   private final LongSet startedKeys = new LongOpenHashSet();
@@ -80,7 +96,6 @@ public final class StaleFinder {
   private final LongArrayList rootRows = new LongArrayList();
   private boolean hasUnreportedReset;
   private boolean isScanTurn;
-  private boolean hasScannedPage;
 
   private long receivedRevision;
 
@@ -100,7 +115,7 @@ public final class StaleFinder {
   /** Unless {@link #isScanning}, every fact that is stale at this revision was in a batch. */
   public long getProcessedRevision() {
     long revision = indexedRevision;
-    for (Job job : jobs) {
+    for (Job job : Iterables.concat(jobs, largeJobs)) {
       revision = Math.min(revision, job.previousRevision);
     }
     return revision;
@@ -119,7 +134,7 @@ public final class StaleFinder {
     term.index().setLateListener(this::addLateHash);
     rootRowCursor = 0;
     staleCursor = 0;
-    LongSet keys = new LongLinkedOpenHashSet();
+    LongList keys = new LongArrayList();
     long revision = term.index().collectUnsearchedKeys(keys);
     // Each of these searches may stand for earlier changes of its key too.
     addJob(0, keys.toLongArray());
@@ -130,7 +145,6 @@ public final class StaleFinder {
   public boolean addRevision(long revision, long[] changedHashes) {
     boolean hasJob = addJob(revision, changedHashes);
     recordRevision(revision);
-    isScanTurn &= !hasJob;
     return hasJob;
   }
 
@@ -141,14 +155,16 @@ public final class StaleFinder {
 
   private boolean addJob(long revision, long[] changedHashes) {
     LongList newHashes = new LongArrayList();
-    for (long hash : changedHashes) {
+    for (int position = 0; position < changedHashes.length; position++) {
+      term.index().prefetchKeyGroup(changedHashes, position);
+      long hash = changedHashes[position];
       if (index.mayHaveDependents(hash) && unstartedKeys.add(hash)) {
         newHashes.add(hash);
       }
     }
     if (!newHashes.isEmpty()) {
-      boolean isBulk = changedHashes.length > MAX_CAUSES_PER_REVISION;
-      jobs.addFirst(new Job(Math.min(receivedRevision, revision - 1), revision, newHashes, isBulk));
+      long previousRevision = Math.min(receivedRevision, revision - 1);
+      jobs.addFirst(new Job(previousRevision, revision, newHashes, index.createSearch()));
     }
     return !newHashes.isEmpty();
   }
@@ -156,7 +172,7 @@ public final class StaleFinder {
   /** See {@link ReplicaIndex#setLateListener}. An entry is applying, so the check must wait. */
   private void addLateHash(long hash) {
     if (lateJob == null || lateJob.isFinished()) {
-      lateJob = new Job(indexedRevision, indexedRevision + 1, LongList.of(), false);
+      lateJob = new Job(indexedRevision, indexedRevision + 1, LongList.of(), index.createSearch());
       jobs.addFirst(lateJob);
     }
     if (KeyHash.getKind(hash) == KeyHash.SEGMENT) {
@@ -168,7 +184,7 @@ public final class StaleFinder {
   }
 
   public boolean hasWork() {
-    return !jobs.isEmpty() || canScan();
+    return !jobs.isEmpty() || !largeJobs.isEmpty() || canScan();
   }
 
   private boolean canScan() {
@@ -179,12 +195,21 @@ public final class StaleFinder {
     return rootRowCursor < LongTable.TAG_LIMIT || !rootRows.isEmpty();
   }
 
-  /** Fills {@code batch}, which may get no fact. Returns false if this turn has no work. */
+  /** Fills {@code batch}, which may get no fact. Returns false if no changed key is queued. */
   public boolean findBatch(CandidateBatch batch) {
-    if (canScan() && !hasScannedPage && (isScanTurn || jobs.isEmpty())) {
+    if (jobs.isEmpty()) {
+      return false;
+    }
+    advanceJob(jobs, batch);
+    return true;
+  }
+
+  /** Like {@link #findBatch}, from the scan or the search of a key with many dependents. */
+  public boolean findLargeBatch(CandidateBatch batch) {
+    if (canScan() && (isScanTurn || largeJobs.isEmpty())) {
       scanPage(batch);
-    } else if (!jobs.isEmpty()) {
-      advanceJob(jobs.element(), batch);
+    } else if (!largeJobs.isEmpty()) {
+      advanceJob(largeJobs, batch);
     } else {
       return false;
     }
@@ -205,12 +230,18 @@ public final class StaleFinder {
     return false;
   }
 
-  /** The jobs and the scan take turns, so a small change is not queued behind a storm. */
+  /** The jobs of each queue take turns, and the large ones alternate with the scan. */
   public void endTurn() {
     isScanTurn = !isScanTurn;
-    hasScannedPage = false;
-    if (!jobs.isEmpty()) {
-      jobs.add(jobs.remove());
+    rotateJobs(jobs);
+    if (!isScanTurn || !canScan()) {
+      rotateJobs(largeJobs);
+    }
+  }
+
+  private static void rotateJobs(ArrayDeque<Job> queue) {
+    if (!queue.isEmpty()) {
+      queue.add(queue.remove());
     }
   }
 
@@ -228,34 +259,51 @@ public final class StaleFinder {
     } else {
       LongList page = batch.reset(CandidateBatch.Kind.SUSPECTS, UNKNOWN_KEY);
       staleCursor = term.index().collectStaleFacts(staleCursor, PAGE_SIZE, page);
-      hasScannedPage = true;
     }
   }
 
-  private void advanceJob(Job job, CandidateBatch batch) {
+  private void advanceJob(ArrayDeque<Job> queue, CandidateBatch batch) {
+    Job job = queue.element();
     if (!job.search.isFinished()) {
       job.search.collectBatch(batch.reset(job.kind, job.cause));
     } else if (startedKeys.add(job.changedHashes.getLong(job.nextChange))) {
       term.evidence().prefetchVersionGroup(job.changedHashes, job.nextChange);
       beginChange(job, job.changedHashes.getLong(job.nextChange++), batch);
+      if (job.search.isLarge() && largeJobs.size() < MAX_LARGE_JOB_COUNT) {
+        largeJobs.addFirst(job.splitSearch());
+        removeIfFinished(queue);
+        return;
+      }
     } else {
       // An earlier search of the key is still running.
       batch.reset(CandidateBatch.Kind.SUSPECTS, UNKNOWN_KEY);
-      jobs.add(jobs.remove());
+      rotateJobs(queue);
       return;
     }
     if (job.search.isFinished() && job.nextChange > 0) {
       startedKeys.remove(job.changedHashes.getLong(job.nextChange - 1));
     }
-    if (job.isFinished()) {
-      jobs.remove();
+    removeIfFinished(queue);
+  }
+
+  private static void removeIfFinished(ArrayDeque<Job> queue) {
+    if (queue.element().isFinished()) {
+      queue.remove();
     }
   }
 
   private void beginChange(Job job, long keyHash, CandidateBatch batch) {
     unstartedKeys.remove(keyHash);
+    // The keys of a revision often share their dependents, but this key may have changed again.
+    if (term.evidence().getVersion(keyHash) > job.visitedRevision) {
+      job.visitedRevision = term.evidence().getRevision();
+      job.search.forgetVisits();
+    }
+    job.search.addKey(keyHash);
+    job.search.readAhead();
+    boolean isBulk = job.changedHashes.size() > MAX_CAUSES_PER_REVISION && !job.search.isLarge();
     job.kind = CandidateBatch.Kind.DEPENDENTS;
-    job.cause = job.isBulk ? BULK_KEY : keyHash;
+    job.cause = isBulk ? BULK_KEY : keyHash;
     batch.reset(CandidateBatch.Kind.SUSPECTS, UNKNOWN_KEY);
     if (KeyHash.getKind(keyHash) == KeyHash.FACT) {
       batch.reset(CandidateBatch.Kind.DEFINITIONS, keyHash).add(keyHash);
@@ -267,11 +315,5 @@ public final class StaleFinder {
         batch.reset(CandidateBatch.Kind.FUNCTION_VERSION, keyHash);
       }
     }
-    // The keys of a revision often share their dependents, but this key may have changed again.
-    if (term.evidence().getVersion(keyHash) > job.visitedRevision) {
-      job.visitedRevision = term.evidence().getRevision();
-      job.search.forgetVisits();
-    }
-    job.search.addKey(keyHash);
   }
 }
