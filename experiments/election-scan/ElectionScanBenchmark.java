@@ -79,7 +79,7 @@ public final class ElectionScanBenchmark {
     this.factCount = factCount;
     shard = new QuoteShard(factCount);
     store = shard.store;
-    index = new ReplicaIndex(store, shard.evidence, changes, loop);
+    index = new ReplicaIndex(new StoreIndexer(store), shard.evidence, changes, loop);
     packed = new PackedClosures(factCount);
   }
 
@@ -125,7 +125,7 @@ public final class ElectionScanBenchmark {
         index.getPostingBytes() / factCount,
         packedMillis,
         packed.getMemoryBytes() / factCount);
-    ReplicaIndex rebuilt = new ReplicaIndex(store, shard.evidence, changes, loop);
+    ReplicaIndex rebuilt = new ReplicaIndex(new StoreIndexer(store), shard.evidence, changes, loop);
     Runnable timer = loop.timer;
     rebuilt.start();
     System.out.printf(

@@ -8,8 +8,16 @@ public interface SnapshotPreloader {
   /** Runs on a background thread, and must not touch any live state. */
   DecodedState decodeSnapshot(InputStream input) throws IOException;
 
-  /** The content of a snapshot. At most one of its methods is called, once. */
+  /** The content of a snapshot. It is installed or discarded at most once. */
   interface DecodedState {
+    /**
+     * Does a few milliseconds at most of work that would otherwise follow the installation, and
+     * returns whether more remains. A background thread calls it while the replica is not open.
+     */
+    default boolean runIdleStep() {
+      return false;
+    }
+
     /** Stands for the result of {@link StateMachine#readSnapshot}. Runs on the group's loop. */
     void installInto(StateMachine stateMachine);
 

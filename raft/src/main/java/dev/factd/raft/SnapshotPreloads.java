@@ -28,7 +28,52 @@ final class SnapshotPreloads {
   /** {@code state} is the content of {@code file}, which may have been replaced since. */
   record Result(SnapshotFile file, SnapshotPreloader.DecodedState state) {}
 
-  private record Preload(CompletableFuture<Optional<Result>> result, AtomicBoolean isCancelled) {}
+  private final class Preload {
+    final AtomicBoolean isCancelled = new AtomicBoolean();
+    final CompletableFuture<Optional<Result>> result;
+    private volatile boolean isTaken;
+    // Guarded by this.
+    private CompletableFuture<?> idleSteps = CompletableFuture.completedFuture(null);
+
+    Preload(int groupId, SnapshotPreloader preloader) {
+      result =
+          CompletableFuture.supplyAsync(
+                  () -> readSnapshot(groupId, preloader, isCancelled), threads)
+              .exceptionally(
+                  error -> {
+                    // The replica reads the file again when it opens, and handles any damage.
+                    LOG.debug("Cannot preload the snapshot of group {}", groupId, error);
+                    return Optional.empty();
+                  });
+    }
+
+    /** Runs behind the queued reads of other groups' snapshots. */
+    void runIdleSteps(Result decoded) {
+      CompletableFuture<Void> completion = new CompletableFuture<>();
+      synchronized (this) {
+        idleSteps = isTaken ? idleSteps : completion;
+      }
+      try {
+        while (!isTaken && decoded.state.runIdleStep()) {}
+        completion.complete(null);
+      } catch (RuntimeException | Error error) {
+        completion.completeExceptionally(error);
+      }
+    }
+
+    /** Completes after the running idle step. A state whose step has failed is discarded. */
+    synchronized CompletableFuture<Optional<Result>> takeResult() {
+      isTaken = true;
+      return idleSteps
+          .thenCompose(_ -> result)
+          .exceptionally(
+              error -> {
+                LOG.warn("Discarding a preloaded snapshot, whose preparation has failed", error);
+                result.join().ifPresent(decoded -> decoded.state.discard());
+                return Optional.empty();
+              });
+    }
+  }
 
   private final Path dataDirectory;
   private final Executor threads;
@@ -42,22 +87,18 @@ final class SnapshotPreloads {
 
   void startPreload(int groupId, SnapshotPreloader preloader) {
     discardPreload(groupId);
-    AtomicBoolean isCancelled = new AtomicBoolean();
-    CompletableFuture<Optional<Result>> result =
-        CompletableFuture.supplyAsync(() -> readSnapshot(groupId, preloader, isCancelled), threads)
-            .exceptionally(
-                error -> {
-                  // The replica reads the file again when it opens, and handles any damage.
-                  LOG.debug("Cannot preload the snapshot of group {}", groupId, error);
-                  return Optional.empty();
-                });
-    preloads.put(groupId, new Preload(result, isCancelled));
+    Preload preload = new Preload(groupId, preloader);
+    var _ =
+        preload.result.thenAcceptAsync(result -> result.ifPresent(preload::runIdleSteps), threads);
+    preloads.put(groupId, preload);
   }
 
   /** The caller must install or discard the result. */
   CompletableFuture<Optional<Result>> takePreload(int groupId) {
     Preload preload = preloads.remove(groupId);
-    return preload == null ? CompletableFuture.completedFuture(Optional.empty()) : preload.result;
+    return preload == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : preload.takeResult();
   }
 
   void discardPreload(int groupId) {
@@ -67,8 +108,9 @@ final class SnapshotPreloads {
       discarding =
           CompletableFuture.allOf(
               discarding,
-              preload.result.thenAccept(
-                  result -> result.ifPresent(unused -> unused.state.discard())));
+              preload
+                  .takeResult()
+                  .thenAccept(result -> result.ifPresent(unused -> unused.state.discard())));
     }
   }
 

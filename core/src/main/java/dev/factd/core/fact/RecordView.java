@@ -318,7 +318,7 @@ public abstract sealed class RecordView permits FactRecord, RecordBuffer {
   }
 
   /** Returns a revision that every change of the closure exceeds. */
-  private long getUniqueRevision() {
+  public final long getUniqueRevision() {
     return hasFlag(UNIQUE_REVISION_FLAG) ? validatedRevision : 0;
   }
 

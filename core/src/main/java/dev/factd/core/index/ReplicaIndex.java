@@ -1,20 +1,16 @@
 package dev.factd.core.index;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.fact.Closure;
-import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.RecordBuffer;
 import dev.factd.core.fact.RecordView;
-import dev.factd.core.fact.RunOutcomes;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.LongTable;
-import dev.factd.core.table.RecordTable;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
@@ -29,20 +25,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: each stale fact is in {@code staleHashes}, or is ahead of a running <em>pass</em>
  * over the table, or depends on a change that has not been searched. Most changes are never
- * searched, because the leader first logs that it has repaired their dependents.
+ * searched, because the leader first logs that it has repaired their dependents. A {@link
+ * ChangedKeyScan} supplies the changes that precede the replica's start.
  */
 public final class ReplicaIndex implements FactStore.Listener {
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int SEARCH_DELAY_TICK_COUNT = 10;
   private static final int STEP_SIZE = 256;
   private static final int FILTERED_KEYS_PER_SEARCH = 64;
-  private static final int PAGE_SIZE = 64;
+  // A busy loop runs few steps a second, so those of a large table read several pages.
+  private static final int FACTS_PER_STEP_PAGE = 32_768;
+  private static final int MAX_PAGES_PER_STEP = 16;
   private static final int COMPACTED_BLOCKS_PER_STEP = 8;
 
   /** Beyond this size of the unsearched changes, their searches start at once. */
   private static final long MAX_DELAYED_BYTES = 4 << 20;
 
-  /** Beyond this size, a pass replaces them. */
+  /** Beyond this size, a {@link ChangedKeyScan} replaces them. */
   private static final long MAX_UNSEARCHED_BYTES = 16 << 20;
 
   private static final long MIN_RELEASED_BYTES = 16 << 10;
@@ -53,15 +52,18 @@ public final class ReplicaIndex implements FactStore.Listener {
   private final ChangeQueue changes;
   private final EventLoop loop;
   private final CoalescedTask step;
-  private final ClosureIndex closures = new ClosureIndex();
+  private final StoreIndexer indexer;
+  private final ClosureIndex closures;
   private final DependentSearch search;
-  private final ClosureBuilder builder = new ClosureBuilder();
   private final RecordBuffer buffer = new RecordBuffer();
   private final LongArrayList page = new LongArrayList();
   private volatile LongTable staleHashes = new LongTable(0);
 
   // The running search is for the key before nextKeyIndex. Searches continue through dueRevision.
   private ChangeQueue.Node change;
+  // Those of the change, or a page of the keyScan, which stands for all changes up to this one.
+  private long[] keys = {};
+  private @Nullable ChangedKeyScan keyScan;
   private int nextKeyIndex;
   private long dueRevision;
   private long repairedRevision;
@@ -71,18 +73,24 @@ public final class ReplicaIndex implements FactStore.Listener {
   // The totalBytes of the last change at the last tick.
   private long tickBytes;
 
-  // The tags below these cursors have been indexed, or checked by the last pass.
-  private long indexedSegmentCursor;
-  private volatile long indexedFactCursor;
+  // The tags below it have been checked by the last pass.
   private long checkedCursor;
+
+  // Until isTracking: the unmarked commits that the log has confirmed or applied were current then.
+  private long confirmedRevision = Long.MAX_VALUE;
 
   private @Nullable LongConsumer lateListener;
   private boolean isStarted;
+  // Whether the invariant holds. A follower first builds its postings.
+  private boolean isTracking;
   private boolean isStopped;
 
+  /** The store of {@code indexer} must not have changed since the latter's creation. */
   public ReplicaIndex(
-      FactStore store, EvidenceTable evidence, ChangeQueue changes, EventLoop loop) {
-    this.store = store;
+      StoreIndexer indexer, EvidenceTable evidence, ChangeQueue changes, EventLoop loop) {
+    this.indexer = indexer;
+    this.closures = indexer.closures;
+    this.store = indexer.store;
     this.evidence = evidence;
     this.changes = changes;
     this.loop = loop;
@@ -91,13 +99,15 @@ public final class ReplicaIndex implements FactStore.Listener {
     // A position in the node's queue would retain all its changes until the start.
     change = new ChangeQueue().getLast();
     store.setListener(this);
+    indexer.drainMarkedHashes(hash -> setStale(hash, true));
   }
 
-  /** Indexes the store's content in a pass. Call once the replica has caught up, or leads. */
+  /**
+   * Completes the index, and lists the stale facts. Call once the replica has caught up, or leads.
+   */
   public void start() {
     if (!isStarted) {
       isStarted = true;
-      checkAllFacts();
       tick();
     }
   }
@@ -108,7 +118,7 @@ public final class ReplicaIndex implements FactStore.Listener {
 
   /** Whether every record has its postings. Any thread may call it. */
   public boolean isBuilt() {
-    return indexedFactCursor == LongTable.TAG_LIMIT;
+    return indexer.isBuilt();
   }
 
   /** Any thread may call it, and gets a recent value. */
@@ -142,21 +152,22 @@ public final class ReplicaIndex implements FactStore.Listener {
    */
   public void setLateListener(@Nullable LongConsumer listener) {
     lateListener = listener;
+    // A leader finds its stale facts while it builds the postings.
+    if (listener != null && !isTracking) {
+      startPass();
+    }
   }
 
   /** Adds the keys whose dependents may be stale and not listed. Returns the last revision. */
   public long collectUnsearchedKeys(LongCollection output) {
-    ChangeQueue.Node node = change;
     int first = search.isFinished() ? nextKeyIndex : nextKeyIndex - 1;
-    while (true) {
-      output.addAll(LongList.of(node.hashes).subList(first, node.hashes.length));
-      ChangeQueue.Node next = node.next;
-      if (next == null) {
-        return node.revision;
-      }
+    output.addAll(LongList.of(keys).subList(first, keys.length));
+    ChangeQueue.Node node = change;
+    for (ChangeQueue.Node next = node.next; next != null; next = next.next) {
+      output.addAll(LongList.of(next.hashes));
       node = next;
-      first = 0;
     }
+    return node.revision;
   }
 
   /**
@@ -165,41 +176,63 @@ public final class ReplicaIndex implements FactStore.Listener {
    */
   public long collectStaleFacts(long cursor, int count, LongList output) {
     long end = cursor + LongTable.TAG_LIMIT * count / Math.max(1, staleHashes.getSize()) + 1;
-    end = Math.max(cursor, Math.min(end, checkedCursor));
+    end = Math.max(cursor, Math.min(end, getCheckedCursor()));
     staleHashes.collectRange(cursor, end, output);
     return end;
   }
 
-  /** Returns the tag that a running pass checks next, or else {@link LongTable#TAG_LIMIT}. */
+  /** Returns the tag below which the stale facts are listed, apart from unsearched changes. */
   public long getCheckedCursor() {
-    return checkedCursor;
+    return keyScan == null ? checkedCursor : 0;
   }
 
   /** Starts a pass, because any key may have changed. */
   public void checkAllFacts() {
-    if (!isStarted) {
-      return;
+    if (isTracking) {
+      startPass();
     }
-    change = changes.getLast();
-    nextKeyIndex = change.hashes.length;
+  }
+
+  private void startPass() {
+    skipAllChanges();
+    checkedCursor = 0;
+  }
+
+  /** Requires that every fact that was stale at {@code revision} is listed. */
+  private void startKeyScan(long revision) {
+    skipAllChanges();
+    checkedCursor = LongTable.TAG_LIMIT;
+    if (revision < change.revision) {
+      keyScan = new ChangedKeyScan(evidence, revision, store.getTable().getSize());
+    }
+  }
+
+  private void skipAllChanges() {
+    isTracking = true;
+    skipChanges(changes.getLast());
     dueRevision = change.revision;
     repairedRevision = 0;
     tickRevisions.clear();
-    search.clear();
-    checkedCursor = 0;
     step.queueRun();
+  }
+
+  private void skipChanges(ChangeQueue.Node last) {
+    change = last;
+    keys = last.hashes;
+    nextKeyIndex = keys.length;
+    keyScan = null;
+    search.clear();
   }
 
   @Override
   public void onFactChange(long hash, @Nullable RecordView previous, @Nullable RecordView next) {
-    if (hash >>> 32 < indexedFactCursor) {
-      updatePostings(hash, previous, next);
-    }
+    indexer.updateFact(hash, previous, next);
     if (next == null) {
       setStale(hash, false);
     } else if (!next.isCommitted() || next.hasStaleMark()) {
       setStale(hash, true);
     } else {
+      confirmedRevision = Math.min(confirmedRevision, next.getUniqueRevision());
       long knownRevision = lateListener == null ? dueRevision : evidence.getRevision();
       boolean isStale = next.getValidatedRevision() < knownRevision && !store.isCurrent(next);
       setStale(hash, isStale);
@@ -211,27 +244,29 @@ public final class ReplicaIndex implements FactStore.Listener {
 
   @Override
   public void onRecommit(long hash, long validatedRevision) {
+    confirmedRevision = Math.min(confirmedRevision, validatedRevision);
     setStale(hash, validatedRevision < dueRevision && !store.isCurrent(readRecord(hash)));
   }
 
   @Override
   public void onRepairedRevision(long revision) {
     repairedRevision = revision;
+    confirmedRevision = revision;
     skipRepairedChanges();
   }
 
   private void skipRepairedChanges() {
-    if (change.revision > repairedRevision) {
+    if (!isTracking || change.revision > repairedRevision) {
       return;
     }
-    for (ChangeQueue.Node next = change.next;
+    ChangeQueue.Node last = change;
+    for (ChangeQueue.Node next = last.next;
         next != null && next.revision <= repairedRevision;
         next = next.next) {
-      change = next;
+      last = next;
     }
-    nextKeyIndex = change.hashes.length;
+    skipChanges(last);
     dueRevision = Math.max(dueRevision, change.revision);
-    search.clear();
   }
 
   private RecordView readRecord(long hash) {
@@ -241,36 +276,10 @@ public final class ReplicaIndex implements FactStore.Listener {
 
   @Override
   public void onSegmentChange(long segmentId, Closure segment, int delta) {
-    if (segmentId >>> 32 < indexedSegmentCursor) {
-      closures.updateSegment(segmentId, segment, delta);
-    }
+    indexer.updateSegment(segmentId, segment, delta);
     if (delta > 0 && lateListener != null && !store.getSegments().isSegmentCurrent(segmentId)) {
       lateListener.accept(segmentId);
     }
-  }
-
-  private void updatePostings(long hash, @Nullable RecordView previous, @Nullable RecordView next) {
-    if (hasKeys(previous) || next == null || next.hasStaleMark()) {
-      closures.updateFact(hash, collectKeys(previous), collectKeys(next));
-    } else if (next.isCommitted()) {
-      closures.addCommit(next);
-    }
-  }
-
-  private static boolean hasKeys(@Nullable RecordView record) {
-    return record != null && (record.isCommitted() || record.hasStaleMark());
-  }
-
-  /** Returns the closure of the last commit, merged with what later runs have read. */
-  private Closure collectKeys(@Nullable RecordView record) {
-    if (record == null || !hasKeys(record)) {
-      return Closure.EMPTY;
-    }
-    if (record.hasStaleMark()) {
-      builder.addClosure(RunOutcomes.getReads(RunOutcomes.getOutcome(record)));
-    }
-    record.addClosureTo(builder);
-    return builder.takeClosure();
   }
 
   private void setStale(long hash, boolean isStale) {
@@ -285,22 +294,34 @@ public final class ReplicaIndex implements FactStore.Listener {
     if (isStopped) {
       return;
     }
+    if (isTracking) {
+      updateDueRevision();
+    }
+    releaseSparseTable();
+    runStep();
+    loop.schedule(TICK_NANOS, this::tick);
+  }
+
+  private void updateDueRevision() {
     skipRepairedChanges();
     ChangeQueue.Node last = changes.getLast();
-    closures.expectTests((last.totalBytes - tickBytes) / Long.BYTES);
-    tickBytes = last.totalBytes;
+    if (indexer.isBuilt()) {
+      closures.expectTests((last.totalBytes - tickBytes) / Long.BYTES);
+      tickBytes = last.totalBytes;
+    }
     tickRevisions.enqueue(last.revision);
     if (tickRevisions.size() > SEARCH_DELAY_TICK_COUNT) {
       dueRevision = Math.max(dueRevision, tickRevisions.dequeueLong());
     }
     if (last.totalBytes - change.totalBytes > MAX_UNSEARCHED_BYTES) {
-      checkAllFacts();
+      if (getCheckedCursor() == LongTable.TAG_LIMIT) {
+        startKeyScan(change.revision - 1);
+      } else {
+        startPass();
+      }
     } else if (last.totalBytes - change.totalBytes > MAX_DELAYED_BYTES) {
       dueRevision = Math.max(dueRevision, last.revision);
     }
-    releaseSparseTable();
-    runStep();
-    loop.schedule(TICK_NANOS, this::tick);
   }
 
   private void releaseSparseTable() {
@@ -318,13 +339,12 @@ public final class ReplicaIndex implements FactStore.Listener {
     if (isStopped) {
       return;
     }
-    boolean hasWork = searchChanges();
-    if (indexedSegmentCursor < LongTable.TAG_LIMIT) {
-      indexSegments();
+    int pageCount =
+        Math.clamp(store.getTable().getSize() / FACTS_PER_STEP_PAGE, 1, MAX_PAGES_PER_STEP);
+    for (int count = 0; count < pageCount && checkedCursor < LongTable.TAG_LIMIT; count++) {
+      advancePass();
     }
-    if (indexedSegmentCursor == LongTable.TAG_LIMIT && checkedCursor < LongTable.TAG_LIMIT) {
-      checkFacts();
-    }
+    boolean hasWork = isTracking && searchChanges(keyScan == null ? STEP_SIZE : 4 * STEP_SIZE);
     buffer.release();
     hasWork |= checkedCursor < LongTable.TAG_LIMIT;
     for (int count = 0; count < COMPACTED_BLOCKS_PER_STEP && closures.compact(); count++) {
@@ -335,16 +355,37 @@ public final class ReplicaIndex implements FactStore.Listener {
     }
   }
 
+  /** The checks follow the postings, so that a search finds each fact that goes stale later. */
+  private void advancePass() {
+    if (!indexer.isBuilt() && (!isTracking || checkedCursor == indexer.getFactCursor())) {
+      indexer.indexPage();
+      indexer.drainMarkedHashes(hash -> setStale(hash, true));
+    }
+    if (isTracking && checkedCursor < indexer.getFactCursor()) {
+      checkFacts();
+    } else if (!isTracking && indexer.isBuilt()) {
+      startKeyScan(
+          repairedRevision > 0
+              ? confirmedRevision
+              : Math.min(confirmedRevision, indexer.getOldestValidatedRevision()));
+    }
+  }
+
   /** Returns whether due changes remain. */
-  private boolean searchChanges() {
-    for (int budget = STEP_SIZE; budget > 0; budget--) {
-      if (!search.isFinished()) {
+  private boolean searchChanges(int stepSize) {
+    for (int budget = stepSize; budget > 0; budget--) {
+      if (keyScan != null && keyScan.needsPass()) {
+        startPass();
+      } else if (!search.isFinished()) {
         search.collectBatch(page);
         budget -= page.size();
+        if (keyScan != null) {
+          keyScan.recordWork(1 + page.size());
+        }
         checkDependents();
-      } else if (nextKeyIndex < change.hashes.length) {
-        closures.prefetchKeyGroup(change.hashes, nextKeyIndex);
-        long hash = change.hashes[nextKeyIndex++];
+      } else if (nextKeyIndex < keys.length) {
+        closures.prefetchKeyGroup(keys, nextKeyIndex);
+        long hash = keys[nextKeyIndex++];
         if (!closures.mayHaveDependents(hash)) {
           budget += nextKeyIndex % FILTERED_KEYS_PER_SEARCH == 0 ? 0 : 1;
           continue;
@@ -356,12 +397,19 @@ public final class ReplicaIndex implements FactStore.Listener {
             || KeyHash.getKind(hash) == KeyHash.FUNCTION) {
           search.addKey(hash);
         }
+      } else if (keyScan != null && keyScan.isFinished()) {
+        keyScan = null;
+      } else if (keyScan != null) {
+        budget -= keyScan.getPageWork();
+        keys = keyScan.readPage();
+        nextKeyIndex = 0;
       } else {
         ChangeQueue.Node next = change.next;
         if (next == null || next.revision > dueRevision) {
           return false;
         }
         change = next;
+        keys = next.hashes;
         nextKeyIndex = 0;
         search.forgetVisits();
       }
@@ -377,41 +425,22 @@ public final class ReplicaIndex implements FactStore.Listener {
     store.getTable().prefetchAll(page);
     for (int index = 0; index < page.size(); index++) {
       RecordView record = readRecord(page.getLong(index));
-      if (record.getValidatedRevision() < change.revision
-          && !store.isCurrent(record, change.hashes[nextKeyIndex - 1])) {
+      if (record.getUniqueRevision() < change.revision
+          && !store.isCurrent(record, keys[nextKeyIndex - 1])) {
         setStale(record.getHash(), true);
       }
     }
   }
 
-  private void indexSegments() {
-    RecordTable segments = store.getSegments().getTable();
-    indexedSegmentCursor = readPage(segments, indexedSegmentCursor, PAGE_SIZE / 8);
-    for (long segmentId : page) {
-      closures.updateSegment(segmentId, new Closure(requireNonNull(segments.get(segmentId)), 0), 1);
-    }
-  }
-
   private void checkFacts() {
-    long firstUnindexedTag = indexedFactCursor;
-    checkedCursor = readPage(store.getTable(), checkedCursor, PAGE_SIZE);
-    indexedFactCursor = Math.max(firstUnindexedTag, checkedCursor);
+    long nextCursor =
+        StoreIndexer.readPage(store.getTable(), checkedCursor, StoreIndexer.PAGE_SIZE, page);
+    checkedCursor = Math.min(nextCursor, indexer.getFactCursor());
     page.forEach(staleHashes::prefetch);
     for (int index = 0; index < page.size(); index++) {
-      long hash = page.getLong(index);
-      RecordView record = readRecord(hash);
+      RecordView record = readRecord(page.getLong(index));
       record.prefetchVersions(evidence);
-      if (hash >>> 32 >= firstUnindexedTag) {
-        updatePostings(hash, null, record);
-      }
-      setStale(hash, !store.isCurrent(record));
+      setStale(record.getHash(), !store.isCurrent(record));
     }
-  }
-
-  private long readPage(RecordTable table, long cursor, int count) {
-    page.clear();
-    long nextCursor = table.collectPage(cursor, count, page);
-    table.prefetchAll(page);
-    return nextCursor == 0 ? LongTable.TAG_LIMIT : nextCursor;
   }
 }

@@ -187,6 +187,11 @@ public final class EvidenceTable {
     return rows.getRecords(kind).collectPage(cursor, count, output);
   }
 
+  /** Like {@link #collectPage}, but adds only the rows with a version above {@code revision}. */
+  public long collectChangedKeys(int kind, long cursor, int count, long revision, LongList output) {
+    return rows.records[kind].collectStampedPage(cursor, count, (revision + 1) << 1, output);
+  }
+
   /** Runs on the node loop. */
   public MemorySize getMemorySize() {
     return rows.getMemorySize();

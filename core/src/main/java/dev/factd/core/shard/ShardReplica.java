@@ -15,6 +15,7 @@ import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.ShardEntry;
 import dev.factd.core.fact.SplitState;
 import dev.factd.core.index.ReplicaIndex;
+import dev.factd.core.index.StoreIndexer;
 import dev.factd.core.memory.ReplayMemory;
 import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.placement.Layouts;
@@ -48,10 +49,16 @@ public final class ShardReplica implements StateMachine {
   /** A target of {@code generation} that the voters equal as of {@code position}. */
   private record ReachedTarget(long generation, LogPosition position) {}
 
-  private record PreloadedStore(FactStore store) implements SnapshotPreloader.DecodedState {
+  private record PreloadedStore(FactStore store, StoreIndexer indexer)
+      implements SnapshotPreloader.DecodedState {
+    @Override
+    public boolean runIdleStep() {
+      return indexer.prepareIndex();
+    }
+
     @Override
     public void installInto(StateMachine replica) {
-      ((ShardReplica) replica).replaceStore(store);
+      ((ShardReplica) replica).replaceStore(store, indexer);
     }
 
     @Override
@@ -91,7 +98,8 @@ public final class ShardReplica implements StateMachine {
     this.randomSeed = randomSeed;
     this.members = members;
     this.store = new FactStore(host.getEvidence(), host.createNoticeLog(shard));
-    this.index = new ReplicaIndex(store, host.getEvidence(), host.getChanges(), loop);
+    this.index =
+        new ReplicaIndex(new StoreIndexer(store), host.getEvidence(), host.getChanges(), loop);
   }
 
   public void open(ConsensusFactory factory, int preferredLeader) {
@@ -511,7 +519,8 @@ public final class ShardReplica implements StateMachine {
     return input -> {
       NoticeLog noticeLog = host.createNoticeLog(shard);
       try {
-        return new PreloadedStore(FactStore.readSnapshot(input, host.getEvidence(), noticeLog));
+        FactStore loaded = FactStore.readSnapshot(input, host.getEvidence(), noticeLog);
+        return new PreloadedStore(loaded, new StoreIndexer(loaded));
       } catch (IOException | RuntimeException e) {
         noticeLog.destroy();
         throw e;
@@ -520,12 +529,16 @@ public final class ShardReplica implements StateMachine {
   }
 
   private void replaceStore(FactStore next) {
+    replaceStore(next, new StoreIndexer(next));
+  }
+
+  private void replaceStore(FactStore next, StoreIndexer indexer) {
     onLeaderStop();
     index.stop();
     store.destroy();
     store = next;
     replayMemory.recordLoadedSnapshot();
-    index = new ReplicaIndex(next, host.getEvidence(), host.getChanges(), loop);
+    index = new ReplicaIndex(indexer, host.getEvidence(), host.getChanges(), loop);
     if (isCaughtUp) {
       index.start();
     }

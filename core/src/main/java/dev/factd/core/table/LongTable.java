@@ -231,12 +231,16 @@ public final class LongTable {
 
   /** Adds the hashes whose unsigned tags are in {@code [firstTag, endTag)} to {@code output}. */
   public void collectRange(long firstTag, long endTag, LongList output) {
+    collectRange(firstTag, endTag, 0, output);
+  }
+
+  private void collectRange(long firstTag, long endTag, long minStamp, LongList output) {
     long stamp = removalLock.readLock();
     try {
       Partition[] arrays = partitions;
       for (long tag = firstTag; tag < endTag; ) {
         long partitionEnd = (getPartition(arrays, tag << 32) + 1) * (TAG_LIMIT / arrays.length);
-        collectInPartition(arrays, tag, Math.min(endTag, partitionEnd), output);
+        collectInPartition(arrays, tag, Math.min(endTag, partitionEnd), minStamp, output);
         tag = partitionEnd;
       }
     } finally {
@@ -245,15 +249,19 @@ public final class LongTable {
   }
 
   private static void collectInPartition(
-      Partition[] arrays, long firstTag, long endTag, LongList output) {
+      Partition[] arrays, long firstTag, long endTag, long minStamp, LongList output) {
     Partition array = arrays[getPartition(arrays, firstTag << 32)];
     int index = getHome(arrays, array, firstTag << 32);
     int homeCount = (getHome(arrays, array, (endTag - 1) << 32) - index) / array.wordCount + 1;
     for (int visited = 1; visited <= array.slotCount; visited++) {
       long hash = read(array, index);
-      if (hash == 0 && visited >= homeCount) {
+      // The predictable conditions come first.
+      if (visited >= homeCount && hash == 0) {
         return;
-      } else if (hash != 0 && hash >>> 32 >= firstTag && hash >>> 32 < endTag) {
+      } else if ((minStamp == 0 || read(array, index + 2) >= minStamp)
+          && hash != 0
+          && hash >>> 32 >= firstTag
+          && hash >>> 32 < endTag) {
         output.add(hash);
       }
       index = getNext(array, index);
@@ -265,8 +273,13 @@ public final class LongTable {
    * the first page. Returns the next cursor, or 0 after the last page.
    */
   public long collectPage(long cursor, int count, LongList output) {
+    return collectPage(cursor, count, 0, output);
+  }
+
+  /** Omits the hashes with a stamp below {@code minStamp}, which is 0 in a table without stamps. */
+  long collectPage(long cursor, int count, long minStamp, LongList output) {
     long end = Math.min(TAG_LIMIT, cursor + TAG_LIMIT * count / Math.max(1, size) + 1);
-    collectRange(cursor, end, output);
+    collectRange(cursor, end, minStamp, output);
     return end % TAG_LIMIT;
   }
 

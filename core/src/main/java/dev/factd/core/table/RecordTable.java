@@ -313,6 +313,11 @@ public final class RecordTable {
     return handles.collectPage(cursor, count, output);
   }
 
+  /** Like {@link #collectPage}, without the hashes whose stamps are below {@code minStamp}. */
+  public long collectStampedPage(long cursor, int count, long minStamp, LongList output) {
+    return handles.collectPage(cursor, count, minStamp, output);
+  }
+
   public LongList collectAll() {
     LongList hashes = new LongArrayList();
     handles.collectRange(0, LongTable.TAG_LIMIT, hashes);

@@ -75,7 +75,7 @@ class ReplicaIndexTest {
     final EvidenceTable evidence = new EvidenceTable();
     final FactStore store = new FactStore(evidence, new TestNoticeLog());
     final ChangeQueue changes = new ChangeQueue();
-    final ReplicaIndex index = new ReplicaIndex(store, evidence, changes, this);
+    final ReplicaIndex index = new ReplicaIndex(new StoreIndexer(store), evidence, changes, this);
     final RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, null);
     final ClosureBuilder builder = new ClosureBuilder();
     final LongList keys = new LongArrayList();
