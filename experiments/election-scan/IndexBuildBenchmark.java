@@ -25,7 +25,8 @@ public final class IndexBuildBenchmark {
     int factCount = Integer.parseInt(arguments[0]);
     QuoteShard shard = new QuoteShard(factCount);
     ElectionScanBenchmark.ManualLoop loop = new ElectionScanBenchmark.ManualLoop();
-    ReplicaIndex index = new ReplicaIndex(new StoreIndexer(shard.store), shard.evidence, new ChangeQueue(), loop);
+    ReplicaIndex index =
+        new ReplicaIndex(new StoreIndexer(shard.store), shard.evidence, new ChangeQueue(), loop);
     index.start();
     loop.runUntilIdle();
     long commitNanos = 0;
@@ -53,7 +54,8 @@ public final class IndexBuildBenchmark {
     loadNanos += getCpuNanos();
     Files.delete(file);
     long buildNanos = -getCpuNanos();
-    ReplicaIndex rebuilt = new ReplicaIndex(new StoreIndexer(loaded), shard.evidence, new ChangeQueue(), loop);
+    ReplicaIndex rebuilt =
+        new ReplicaIndex(new StoreIndexer(loaded), shard.evidence, new ChangeQueue(), loop);
     rebuilt.start();
     loop.runUntilIdle();
     buildNanos += getCpuNanos();

@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SnapshotPreloadTest {
   private final List<String> events = new CopyOnWriteArrayList<>();
+  private BooleanSupplier idleStep = () -> false;
   private TestCluster cluster;
 
   @BeforeEach
@@ -43,6 +46,37 @@ class SnapshotPreloadTest {
     restartNodeZero(host -> host.preloadSnapshot(cluster.groupId, this::decodeSnapshot));
 
     assertThat(events).containsExactly("decoded", "installed");
+  }
+
+  @Test
+  void openingEndsTheIdleSteps() throws IOException {
+    AtomicLong stepCount = new AtomicLong();
+    idleStep = () -> stepCount.incrementAndGet() > 0;
+
+    restartNodeZero(
+        host -> {
+          preloadAndWait(host);
+          await().until(() -> stepCount.get() > 1);
+        });
+
+    assertThat(events).containsExactly("decoded", "installed");
+  }
+
+  @Test
+  void replicaReadsItsSnapshotAfterAFailedIdleStep() throws IOException {
+    idleStep =
+        () -> {
+          events.add("failed");
+          throw new IllegalStateException("injected");
+        };
+
+    restartNodeZero(
+        host -> {
+          preloadAndWait(host);
+          await().until(() -> events.contains("failed"));
+        });
+
+    assertThat(events).containsExactly("decoded", "failed", "discarded");
   }
 
   @Test
@@ -105,6 +139,14 @@ class SnapshotPreloadTest {
     byte[] state = input.readAllBytes();
     events.add("decoded");
     return new SnapshotPreloader.DecodedState() {
+      @Override
+      public boolean runIdleStep() {
+        if (events.contains("installed")) {
+          events.add("step after the installation");
+        }
+        return idleStep.getAsBoolean();
+      }
+
       @Override
       public void installInto(StateMachine stateMachine) {
         events.add("installed");

@@ -7,7 +7,9 @@ import dev.factd.core.table.PostingTable;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reverse index of closures. A posting has the <em>prefix</em> of a key in its high half, and the
@@ -85,19 +87,23 @@ public final class ClosureIndex {
     }
   }
 
-  /** If not, a {@link DependentSearch} for the changed key would find nothing in this index. */
-  public boolean mayHaveDependents(long hash) {
-    return KeyHash.getKind(hash) != KeyHash.EVIDENCE || filter.mayContain(getPrefix(hash));
-  }
-
   /**
-   * Call before {@link #mayHaveDependents} of each of {@code hashes} in turn. The cache misses of a
-   * group then overlap.
+   * Adds the {@code changedHashes} to {@code output}, apart from most of those for which a {@link
+   * DependentSearch} would find nothing in this index or in {@code other}.
    */
-  void prefetchKeyGroup(long[] hashes, int index) {
-    if (index % PREFETCH_GROUP_SIZE == 0) {
-      for (int next = index; next < Math.min(hashes.length, index + PREFETCH_GROUP_SIZE); next++) {
-        filter.prefetch(getPrefix(hashes[next]));
+  void collectCandidateKeys(long[] changedHashes, @Nullable ClosureIndex other, LongList output) {
+    for (int first = 0; first < changedHashes.length; first += PREFETCH_GROUP_SIZE) {
+      int end = Math.min(changedHashes.length, first + PREFETCH_GROUP_SIZE);
+      for (int index = first; index < end; index++) {
+        filter.prefetch(getPrefix(changedHashes[index]));
+      }
+      for (int index = first; index < end; index++) {
+        long hash = changedHashes[index];
+        if (KeyHash.getKind(hash) != KeyHash.EVIDENCE
+            || filter.mayContain(getPrefix(hash))
+            || (other != null && other.filter.mayContain(getPrefix(hash)))) {
+          output.add(hash);
+        }
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.factd.core.index;
 
 import static dev.factd.core.index.ClosureIndex.OWNER_MASK;
 
+import dev.factd.core.fact.RecordView;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
@@ -22,6 +23,9 @@ public final class DependentSearch {
   /** The cache misses of a batch overlap. */
   public static final int BATCH_SIZE = 64;
 
+  private static final int PREFETCH_GROUP_SIZE = 32;
+  private static final int MIN_PREFETCHED_KEY_COUNT = 4;
+  private static final int MAX_PREFETCHED_FACTS_PER_KEY = 8;
   private static final int MIN_LARGE_COUNT = 512;
   private static final int MAX_READ_AHEAD_PAGE_COUNT = 4;
 
@@ -88,6 +92,44 @@ public final class DependentSearch {
   public void forgetVisits() {
     visitedPrefixes = LongSet.of();
     unloggedOwners = LongSet.of();
+  }
+
+  /**
+   * Call before {@link #addKey} of each of {@code hashes} in turn. It loads the versions, postings
+   * and first records of a group of keys, whose cache misses then overlap.
+   */
+  public void prefetchKeyGroup(LongList hashes, int index) {
+    int keyCount = Math.min(PREFETCH_GROUP_SIZE, hashes.size() - index);
+    if (index % PREFETCH_GROUP_SIZE != 0 || keyCount < MIN_PREFETCHED_KEY_COUNT) {
+      return;
+    }
+    long[] prefixes = new long[keyCount];
+    for (int position = 0; position < keyCount; position++) {
+      evidence.prefetchVersion(hashes.getLong(index + position));
+      prefixes[position] = ClosureIndex.getPrefix(hashes.getLong(index + position));
+    }
+    stored.factPostings.prefetchPages(prefixes);
+    LongArrayList found = new LongArrayList();
+    for (long prefix : prefixes) {
+      int maxSize = found.size() + MAX_PREFETCHED_FACTS_PER_KEY;
+      var _ = stored.factPostings.collectPage(prefix, prefix | OWNER_MASK, found);
+      found.size(Math.min(found.size(), maxSize));
+    }
+    LongArrayList factHashes = new LongArrayList();
+    popFacts(found, found.size(), factHashes);
+    facts.prefetchAll(factHashes);
+  }
+
+  /**
+   * Whether {@code record} is a commit that no change of {@code keyHash} has made stale. Keys with
+   * the same prefix share their postings, and this test reads the version of no other key.
+   */
+  public static boolean isUnaffected(RecordView record, long keyHash, EvidenceTable evidence) {
+    return KeyHash.getKind(keyHash) == KeyHash.EVIDENCE
+        && record.isCommitted()
+        && !record.hasStaleMark()
+        && record.getListedClosure().getSegmentCount() == 0
+        && !record.getListedClosure().hasChangedEntry(keyHash, evidence);
   }
 
   /** Adds the dependents of a key or a segment. A fact depends on its own key. */
@@ -207,13 +249,17 @@ public final class DependentSearch {
     if (postings.isEmpty() && !ranges.isEmpty()) {
       readPage();
     }
-    int count = Math.min(BATCH_SIZE, postings.size());
-    for (int index = 0; index < count; index++) {
-      facts.prefetchSlot(postings.peekLong(index) << 32);
-    }
     output.clear();
+    popFacts(postings, Math.min(BATCH_SIZE, postings.size()), output);
+  }
+
+  /** Removes the last {@code count} postings of {@code source}, and adds their facts. */
+  private void popFacts(LongArrayList source, int count, LongList output) {
     for (int index = 0; index < count; index++) {
-      facts.collectByTag((int) postings.popLong(), output);
+      facts.prefetchSlot(source.peekLong(index) << 32);
+    }
+    for (int index = 0; index < count; index++) {
+      facts.collectByTag((int) source.popLong(), output);
     }
   }
 }

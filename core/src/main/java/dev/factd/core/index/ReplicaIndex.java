@@ -13,6 +13,7 @@ import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.LongTable;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.concurrent.TimeUnit;
@@ -61,8 +62,8 @@ public final class ReplicaIndex implements FactStore.Listener {
 
   // The running search is for the key before nextKeyIndex. Searches continue through dueRevision.
   private ChangeQueue.Node change;
-  // Those of the change, or a page of the keyScan, which stands for all changes up to this one.
-  private long[] keys = {};
+  // The candidates of the change, or of a page of keyScan, which stands for all changes up to it.
+  private final LongArrayList keys = new LongArrayList();
   private @Nullable ChangedKeyScan keyScan;
   private int nextKeyIndex;
   private long dueRevision;
@@ -131,14 +132,9 @@ public final class ReplicaIndex implements FactStore.Listener {
     return staleHashes.getMemoryBytes();
   }
 
-  /** See {@link ClosureIndex#mayHaveDependents}. */
-  public boolean mayHaveDependents(long hash) {
-    return closures.mayHaveDependents(hash);
-  }
-
-  /** See {@link ClosureIndex#prefetchKeyGroup}. */
-  public void prefetchKeyGroup(long[] hashes, int index) {
-    closures.prefetchKeyGroup(hashes, index);
+  /** See {@link ClosureIndex#collectCandidateKeys}. */
+  public void collectCandidateKeys(long[] hashes, ClosureIndex unlogged, LongList output) {
+    closures.collectCandidateKeys(hashes, unlogged, output);
   }
 
   /** The search also covers the runs in {@code unlogged}, which no record has yet. */
@@ -161,7 +157,7 @@ public final class ReplicaIndex implements FactStore.Listener {
   /** Adds the keys whose dependents may be stale and not listed. Returns the last revision. */
   public long collectUnsearchedKeys(LongCollection output) {
     int first = search.isFinished() ? nextKeyIndex : nextKeyIndex - 1;
-    output.addAll(LongList.of(keys).subList(first, keys.length));
+    output.addAll(keys.subList(first, keys.size()));
     ChangeQueue.Node node = change;
     for (ChangeQueue.Node next = node.next; next != null; next = next.next) {
       output.addAll(LongList.of(next.hashes));
@@ -218,8 +214,7 @@ public final class ReplicaIndex implements FactStore.Listener {
 
   private void skipChanges(ChangeQueue.Node last) {
     change = last;
-    keys = last.hashes;
-    nextKeyIndex = keys.length;
+    selectKeys(LongArrays.EMPTY_ARRAY);
     keyScan = null;
     search.clear();
   }
@@ -383,13 +378,9 @@ public final class ReplicaIndex implements FactStore.Listener {
           keyScan.recordWork(1 + page.size());
         }
         checkDependents();
-      } else if (nextKeyIndex < keys.length) {
-        closures.prefetchKeyGroup(keys, nextKeyIndex);
-        long hash = keys[nextKeyIndex++];
-        if (!closures.mayHaveDependents(hash)) {
-          budget += nextKeyIndex % FILTERED_KEYS_PER_SEARCH == 0 ? 0 : 1;
-          continue;
-        }
+      } else if (nextKeyIndex < keys.size()) {
+        search.prefetchKeyGroup(keys, nextKeyIndex);
+        long hash = keys.getLong(nextKeyIndex++);
         // The search of a later change in the queue replaces this one.
         long version = evidence.getVersion(hash);
         if (version <= change.revision
@@ -401,23 +392,31 @@ public final class ReplicaIndex implements FactStore.Listener {
         keyScan = null;
       } else if (keyScan != null) {
         budget -= keyScan.getPageWork();
-        keys = keyScan.readPage();
-        nextKeyIndex = 0;
+        budget -= selectKeys(keyScan.readPage());
       } else {
         ChangeQueue.Node next = change.next;
         if (next == null || next.revision > dueRevision) {
           return false;
         }
         change = next;
-        keys = next.hashes;
-        nextKeyIndex = 0;
+        budget -= selectKeys(next.hashes);
         search.forgetVisits();
       }
     }
     return true;
   }
 
+  /** Replaces the {@code keys}. Returns the work, in searches. */
+  private int selectKeys(long[] changedHashes) {
+    keys.clear();
+    keys.trim(STEP_SIZE);
+    closures.collectCandidateKeys(changedHashes, null, keys);
+    nextKeyIndex = 0;
+    return changedHashes.length / FILTERED_KEYS_PER_SEARCH;
+  }
+
   private void checkDependents() {
+    long keyHash = keys.getLong(nextKeyIndex - 1);
     if (staleHashes.getSize() > 0) {
       page.forEach(staleHashes::prefetch);
       page.removeIf((long hash) -> staleHashes.get(hash) != 0);
@@ -426,7 +425,8 @@ public final class ReplicaIndex implements FactStore.Listener {
     for (int index = 0; index < page.size(); index++) {
       RecordView record = readRecord(page.getLong(index));
       if (record.getUniqueRevision() < change.revision
-          && !store.isCurrent(record, keys[nextKeyIndex - 1])) {
+          && !DependentSearch.isUnaffected(record, keyHash, evidence)
+          && !store.isCurrent(record, keyHash)) {
         setStale(record.getHash(), true);
       }
     }
@@ -436,11 +436,12 @@ public final class ReplicaIndex implements FactStore.Listener {
     long nextCursor =
         StoreIndexer.readPage(store.getTable(), checkedCursor, StoreIndexer.PAGE_SIZE, page);
     checkedCursor = Math.min(nextCursor, indexer.getFactCursor());
-    page.forEach(staleHashes::prefetch);
     for (int index = 0; index < page.size(); index++) {
       RecordView record = readRecord(page.getLong(index));
       record.prefetchVersions(evidence);
-      setStale(record.getHash(), !store.isCurrent(record));
+      if (!store.isCurrent(record)) {
+        setStale(record.getHash(), true);
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.factd.core.repair;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.RecordBuffer;
 import dev.factd.core.fact.RecordView;
+import dev.factd.core.index.DependentSearch;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.log.LogReservation;
 import dev.factd.core.memory.MemoryAdmission;
@@ -153,11 +154,16 @@ final class CandidateChecker {
     return true;
   }
 
+  private boolean isUnaffected(RecordView record) {
+    return DependentSearch.isUnaffected(record, batch.getCauseHash(), term.evidence())
+        && !staleFacts.containsFact(record.getHash());
+  }
+
   private void checkRecords(LongArrayList hashes) {
     term.store().getTable().prefetchAll(hashes);
     for (int index = 0; index < hashes.size(); index++) {
       RecordView record = term.log().readLatest(hashes.getLong(index), buffer);
-      if (record != null) {
+      if (record != null && !isUnaffected(record)) {
         Task task = tasks.get(record.getHash());
         if (task != null) {
           waits.recordChange(task);

@@ -21,8 +21,6 @@ public final class EvidenceTable {
   /** How many changes {@link #getRecentChange} retains. */
   public static final int RECENT_CHANGE_COUNT = 4096;
 
-  private static final int PREFETCH_GROUP_SIZE = 64;
-
   private final AtomicLongArray recentChanges = new AtomicLongArray(RECENT_CHANGE_COUNT);
   private final AtomicLong changeCount = new AtomicLong();
   private final AtomicLong guardChangeCount = new AtomicLong();
@@ -129,18 +127,6 @@ public final class EvidenceTable {
   /** See {@link dev.factd.core.table.LongTable#prefetch}. */
   public void prefetchVersion(long hash) {
     rows.records[KeyHash.getKind(hash)].prefetchSlot(hash);
-  }
-
-  /**
-   * Call before {@link #getVersion} of each of {@code hashes} in turn. The cache misses of a group
-   * then overlap.
-   */
-  public void prefetchVersionGroup(LongList hashes, int index) {
-    if (index % PREFETCH_GROUP_SIZE == 0) {
-      for (int next = index; next < Math.min(hashes.size(), index + PREFETCH_GROUP_SIZE); next++) {
-        prefetchVersion(hashes.getLong(next));
-      }
-    }
   }
 
   /** Starts to load the records of a few evidence keys. */

@@ -24,6 +24,7 @@ final class PostingBlock {
   static final int FRAME_SIZE = 128;
 
   private static final int CHUNK_WORD_COUNT = ChunkPool.CHUNK_BYTES / Long.BYTES;
+  private static final int WORDS_PER_CACHE_LINE = 8;
   private static final int MIN_BUFFER_SIZE = 192;
   private static final int BUFFER_DIVISOR = 8;
 
@@ -149,6 +150,18 @@ final class PostingBlock {
       }
     }
     return low - 1;
+  }
+
+  /** Starts to load the words of a frame into the cache. */
+  void prefetchFrame(int frame) {
+    long header = readWord(headersIndex + 2 * frame + 1);
+    int first = (int) (header >>> Byte.SIZE);
+    int last = Math.min(first + FRAME_SIZE * (byte) header / Long.SIZE, headersIndex);
+    long bits = readWord(last);
+    for (int index = first; index < last; index += WORDS_PER_CACHE_LINE) {
+      bits ^= readWord(index);
+    }
+    NativeMemory.retainLoad(bits);
   }
 
   /** Writes a frame to {@code values}, and returns its size. It overwrites {@code words}. */

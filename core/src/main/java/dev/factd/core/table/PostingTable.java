@@ -119,6 +119,31 @@ public final class PostingTable {
     return next <= last ? next : END;
   }
 
+  /** Starts to load the first frame of each cursor's page. The searches' cache misses overlap. */
+  public void prefetchPages(long[] cursors) {
+    PostingBlock[] found = new PostingBlock[cursors.length];
+    int[] frames = new int[cursors.length];
+    int maxFrameCount = 0;
+    for (int position = 0; position < cursors.length; position++) {
+      found[position] = blocks.get(findBlock(cursors[position]));
+      maxFrameCount = Math.max(maxFrameCount, found[position].getFrameCount());
+    }
+    for (int stride = Integer.highestOneBit(maxFrameCount); stride > 0; stride >>>= 1) {
+      for (int position = 0; position < cursors.length; position++) {
+        int probe = Math.min(frames[position] + stride, found[position].getFrameCount() - 1);
+        if (probe > 0) {
+          int isBelow = (int) ((found[position].getFirstValue(probe) - cursors[position]) >> 63);
+          frames[position] += (probe - frames[position]) & isBelow;
+        }
+      }
+    }
+    for (int position = 0; position < cursors.length; position++) {
+      if (found[position].getFrameCount() > 0) {
+        found[position].prefetchFrame(frames[position]);
+      }
+    }
+  }
+
   /** Takes one step toward releasing the memory of removed values. Returns false if none is due. */
   public boolean compact() {
     if (previousPool == null) {

@@ -70,12 +70,39 @@ class ReplicaIndexTest {
     assertThat(follower.keys.toLongArray()).containsExactly(8);
   }
 
+  @Test
+  void preparedIndexListsTheStaleFactsWithoutAPass() {
+    Follower follower = new Follower(1);
+    int factCount = 20_000;
+    for (int fact = 0; fact < factCount; fact++) {
+      follower.logCommit(fact);
+      while (!follower.logEntries.isEmpty()) {
+        Follower.runNext(follower.logEntries);
+      }
+    }
+    follower.writeKey(Follower.getHash(KeyHash.EVIDENCE, 10));
+    follower.writeKey(Follower.getHash(KeyHash.FACT, 1));
+    follower.writeKey(Follower.getHash(KeyHash.EVIDENCE, 11));
+    follower.restartIndex(Integer.MAX_VALUE);
+
+    follower.index.start();
+    // A pass takes a step for every 64 facts.
+    for (int step = 0; step < 10; step++) {
+      Follower.runNext(follower.tasks);
+    }
+
+    assertThat(follower.index.getCheckedCursor()).isEqualTo(LongTable.TAG_LIMIT);
+    assertThat(follower.listStaleFacts())
+        .isNotEmpty()
+        .hasSameElementsAs(follower.listIndexedStaleFacts());
+  }
+
   /** A replica that gets its log entries and its revisions with independent delays. */
   private static final class Follower implements EventLoop {
     final EvidenceTable evidence = new EvidenceTable();
     final FactStore store = new FactStore(evidence, new TestNoticeLog());
     final ChangeQueue changes = new ChangeQueue();
-    final ReplicaIndex index = new ReplicaIndex(new StoreIndexer(store), evidence, changes, this);
+    ReplicaIndex index = new ReplicaIndex(new StoreIndexer(store), evidence, changes, this);
     final RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, null);
     final ClosureBuilder builder = new ClosureBuilder();
     final LongList keys = new LongArrayList();
@@ -133,11 +160,29 @@ class ReplicaIndexTest {
         index.start();
       } else if (draw < 895) {
         logEntry(entry -> entry.recordRepairedRevision(findRepairedRevision()));
+      } else if (draw < 897) {
+        restartIndex(random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(8));
+      } else if (draw < 899) {
+        index.setLateListener(_ -> {});
+        index.setLateListener(null);
       } else if (draw < 975) {
         runNext(timers);
       } else {
         runNext(tasks);
       }
+    }
+
+    /** The node's queue of changes starts after the present revision. */
+    void restartIndex(int idleStepCount) {
+      index.stop();
+      tasks.clear();
+      timers.clear();
+      while (!revisions.isEmpty()) {
+        runNext(revisions);
+      }
+      StoreIndexer indexer = new StoreIndexer(store);
+      for (int count = 0; count < idleStepCount && indexer.prepareIndex(); count++) {}
+      index = new ReplicaIndex(indexer, evidence, changes, this);
     }
 
     void completePass() {

@@ -6,6 +6,7 @@ import dev.factd.core.index.ClosureIndex;
 import dev.factd.core.index.DependentSearch;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.table.MemorySize;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
@@ -84,9 +85,9 @@ public final class DependencyIndex {
     droppedSegmentIds.clear();
   }
 
-  /** See {@link ClosureIndex#mayHaveDependents}. */
-  boolean mayHaveDependents(long hash) {
-    return term.index().mayHaveDependents(hash) || runs.mayHaveDependents(hash);
+  /** See {@link ClosureIndex#collectCandidateKeys}. */
+  void collectCandidateKeys(long[] hashes, LongList output) {
+    term.index().collectCandidateKeys(hashes, runs, output);
   }
 
   public DependentSearch createSearch() {

@@ -155,13 +155,8 @@ public final class StaleFinder {
 
   private boolean addJob(long revision, long[] changedHashes) {
     LongList newHashes = new LongArrayList();
-    for (int position = 0; position < changedHashes.length; position++) {
-      term.index().prefetchKeyGroup(changedHashes, position);
-      long hash = changedHashes[position];
-      if (index.mayHaveDependents(hash) && unstartedKeys.add(hash)) {
-        newHashes.add(hash);
-      }
-    }
+    index.collectCandidateKeys(changedHashes, newHashes);
+    newHashes.removeIf((long hash) -> !unstartedKeys.add(hash));
     if (!newHashes.isEmpty()) {
       long previousRevision = Math.min(receivedRevision, revision - 1);
       jobs.addFirst(new Job(previousRevision, revision, newHashes, index.createSearch()));
@@ -267,7 +262,7 @@ public final class StaleFinder {
     if (!job.search.isFinished()) {
       job.search.collectBatch(batch.reset(job.kind, job.cause));
     } else if (startedKeys.add(job.changedHashes.getLong(job.nextChange))) {
-      term.evidence().prefetchVersionGroup(job.changedHashes, job.nextChange);
+      job.search.prefetchKeyGroup(job.changedHashes, job.nextChange);
       beginChange(job, job.changedHashes.getLong(job.nextChange++), batch);
       if (job.search.isLarge() && largeJobs.size() < MAX_LARGE_JOB_COUNT) {
         largeJobs.addFirst(job.splitSearch());
