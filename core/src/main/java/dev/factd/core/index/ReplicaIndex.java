@@ -39,8 +39,8 @@ public final class ReplicaIndex implements FactStore.Listener {
   private static final int MAX_PAGES_PER_STEP = 16;
   private static final int COMPACTED_BLOCKS_PER_STEP = 8;
 
-  /** Beyond this size of the unsearched changes, their searches start at once. */
-  private static final long MAX_DELAYED_BYTES = 4 << 20;
+  /** The newest changes up to this size wait for the delay. A new leader searches them in 0.2 s. */
+  private static final long MAX_DELAYED_BYTES = 8 << 20;
 
   /** Beyond this size, a {@link ChangedKeyScan} replaces them. */
   private static final long MAX_UNSEARCHED_BYTES = 16 << 20;
@@ -314,8 +314,11 @@ public final class ReplicaIndex implements FactStore.Listener {
       } else {
         startPass();
       }
-    } else if (last.totalBytes - change.totalBytes > MAX_DELAYED_BYTES) {
-      dueRevision = Math.max(dueRevision, last.revision);
+    }
+    for (ChangeQueue.Node node = change;
+        node != null && last.totalBytes - node.totalBytes > MAX_DELAYED_BYTES;
+        node = node.next) {
+      dueRevision = Math.max(dueRevision, node.revision);
     }
   }
 

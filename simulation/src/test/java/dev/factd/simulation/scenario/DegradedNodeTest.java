@@ -134,9 +134,13 @@ class DegradedNodeTest {
   void leaderThatItsScanSlowsCompletesItBeforeTheHandover() {
     try (TestCluster context = startCluster(1)) {
       context.electLeader(SHARD_GROUP, 0);
-      DefineRequest definitions =
-          context.createDefineRequest(IntStream.range(0, 16_000).mapToObj(i -> "f" + i).toList());
-      context.callWithRetries(api -> api.define(definitions));
+      // The scan must outlast the detection of the degradation.
+      for (int first = 0; first < 64_000; first += 16_000) {
+        DefineRequest definitions =
+            context.createDefineRequest(
+                IntStream.range(first, first + 16_000).mapToObj(i -> "f" + i).toList());
+        context.callWithRetries(api -> api.define(definitions));
+      }
       context.runFor(1_000);
       context.cluster.getNode(1).getShardLoop(0).setTaskDuration(8 * MILLISECOND);
       context.electLeader(SHARD_GROUP, 1);
@@ -157,7 +161,7 @@ class DegradedNodeTest {
 
       assertThat(degradedScanMillis).isPositive();
       // The last poll may precede the last pages.
-      assertThat(staleCount).isGreaterThan(15_000);
+      assertThat(staleCount).isGreaterThan(60_000);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.LongTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -136,8 +137,10 @@ public final class StaleFinder {
     staleCursor = 0;
     LongList keys = new LongArrayList();
     long revision = term.index().collectUnsearchedKeys(keys);
+    // The dependents of the newest changes are the most likely to be stale.
+    long[] newestFirst = LongArrays.reverse(keys.toLongArray());
     // Each of these searches may stand for earlier changes of its key too.
-    addJob(0, keys.toLongArray());
+    addJob(0, newestFirst);
     recordRevision(revision);
   }
 
