@@ -41,7 +41,7 @@ public final class Replica implements ConsensusGroup, ReplicaListener, ReplicaLo
   private final int nodeId;
   private final int groupId;
   private final EventLoop loop;
-  private final SimulatedStorage storage;
+  final SimulatedStorage storage;
   private final boolean needsCurrentFollowers;
   private final DelayQueue applyQueue;
   private final DelayQueue appendQueue;

@@ -5,6 +5,7 @@ import dev.factd.consensus.ConsensusFactory;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.SnapshotPreloader;
 import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.raft.Entry;
 import dev.factd.consensus.rejoin.Membership;
@@ -98,6 +99,17 @@ public final class SimulatedConsensus {
     LinkBandwidth bandwidth = new LinkBandwidth(scheduler, settings.linkBytesPerSecond());
     return new ConsensusFactory() {
       private final OpenOptions openOptions = new OpenOptions(startOverride);
+      private final Map<Integer, SnapshotPreloader> preloaders = new HashMap<>();
+
+      @Override
+      public void preloadSnapshot(int groupId, SnapshotPreloader preloader) {
+        preloaders.put(groupId, preloader);
+      }
+
+      @Override
+      public void discardPreloadedSnapshot(int groupId) {
+        preloaders.remove(groupId);
+      }
 
       @Override
       public void markNewGroup(int groupId) {
@@ -161,6 +173,7 @@ public final class SimulatedConsensus {
                 process.createLoop("group " + groupId),
                 stateMachine,
                 loop);
+        replica.storage.setPreloader(preloaders.remove(groupId));
         process.addCrashListener(replica::onCrash);
         registerReplica(replica);
         replica.start(

@@ -5,6 +5,7 @@ import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
 import com.google.protobuf.ByteString;
 import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.SnapshotPreloader;
 import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.raft.Entry;
 import dev.factd.consensus.raft.SnapshotInfo;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disk whose writes become durable only at the end of a sync. A crash keeps a random prefix of
@@ -35,6 +37,7 @@ final class SimulatedStorage implements ReplicaStorage {
   // The callbacks of the running sync, followed by those that share the next one.
   private final List<Runnable> syncCallbacks = new ArrayList<>();
   private boolean isClosed;
+  private @Nullable SnapshotPreloader preloader;
 
   SimulatedStorage(
       Scheduler scheduler,
@@ -47,6 +50,11 @@ final class SimulatedStorage implements ReplicaStorage {
     this.files = files;
     this.loop = loop;
     this.links = links;
+  }
+
+  /** {@code decoder} reads the snapshot that is stored now. */
+  void setPreloader(@Nullable SnapshotPreloader decoder) {
+    preloader = decoder;
   }
 
   /** Ends all changes of the files, as a power loss does. */
@@ -144,6 +152,7 @@ final class SimulatedStorage implements ReplicaStorage {
 
   @Override
   public void downloadSnapshot(int nodeId, SnapshotInfo snapshot, Consumer<Boolean> callback) {
+    preloader = null;
     new SnapshotDownload(
             links,
             loop,
@@ -174,7 +183,11 @@ final class SimulatedStorage implements ReplicaStorage {
       StateMachine stateMachine, Executor releaser, Consumer<Runnable> callback) {
     List<Runnable> releases = new ArrayList<>();
     try {
-      Runnable installer = stateMachine.readSnapshot(files.getState().newInput(), releases::add);
+      Runnable installer =
+          preloader != null
+              ? preloadSnapshot(preloader, stateMachine)
+              : stateMachine.readSnapshot(files.getState().newInput(), releases::add);
+      preloader = null;
       releases.forEach(releaser::execute);
       // A replica that has released its state has none for as long as a load may take.
       long delayNanos =
@@ -183,6 +196,14 @@ final class SimulatedStorage implements ReplicaStorage {
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
+  }
+
+  /** Like the reading of a snapshot, its idle steps take no virtual time. */
+  private Runnable preloadSnapshot(SnapshotPreloader decoder, StateMachine stateMachine)
+      throws IOException {
+    SnapshotPreloader.DecodedState state = decoder.decodeSnapshot(files.getState().newInput());
+    while (state.runIdleStep()) {}
+    return () -> state.installInto(stateMachine);
   }
 
   /**
