@@ -27,7 +27,7 @@ public final class ChangeSearchBenchmark {
     ElectionScanBenchmark.ManualLoop loop = new ElectionScanBenchmark.ManualLoop();
     ChangeQueue changes = new ChangeQueue();
     ReplicaIndex index =
-        new ReplicaIndex(new StoreIndexer(shard.store), shard.evidence, changes, loop);
+        new ReplicaIndex(new StoreIndexer(shard.store), shard.evidence, changes, loop, () -> false);
     long startNanos = getCpuNanos();
     index.start();
     loop.runUntilIdle();

@@ -79,7 +79,7 @@ public final class ElectionScanBenchmark {
     this.factCount = factCount;
     shard = new QuoteShard(factCount);
     store = shard.store;
-    index = new ReplicaIndex(new StoreIndexer(store), shard.evidence, changes, loop);
+    index = new ReplicaIndex(new StoreIndexer(store), shard.evidence, changes, loop, () -> false);
     packed = new PackedClosures(factCount);
   }
 
@@ -125,7 +125,8 @@ public final class ElectionScanBenchmark {
         index.getPostingBytes() / factCount,
         packedMillis,
         packed.getMemoryBytes() / factCount);
-    ReplicaIndex rebuilt = new ReplicaIndex(new StoreIndexer(store), shard.evidence, changes, loop);
+    ReplicaIndex rebuilt =
+        new ReplicaIndex(new StoreIndexer(store), shard.evidence, changes, loop, () -> false);
     Runnable timer = loop.timer;
     rebuilt.start();
     System.out.printf(

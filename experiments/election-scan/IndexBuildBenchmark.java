@@ -26,7 +26,8 @@ public final class IndexBuildBenchmark {
     QuoteShard shard = new QuoteShard(factCount);
     ElectionScanBenchmark.ManualLoop loop = new ElectionScanBenchmark.ManualLoop();
     ReplicaIndex index =
-        new ReplicaIndex(new StoreIndexer(shard.store), shard.evidence, new ChangeQueue(), loop);
+        new ReplicaIndex(
+            new StoreIndexer(shard.store), shard.evidence, new ChangeQueue(), loop, () -> false);
     index.start();
     loop.runUntilIdle();
     long commitNanos = 0;
@@ -55,7 +56,8 @@ public final class IndexBuildBenchmark {
     Files.delete(file);
     long buildNanos = -getCpuNanos();
     ReplicaIndex rebuilt =
-        new ReplicaIndex(new StoreIndexer(loaded), shard.evidence, new ChangeQueue(), loop);
+        new ReplicaIndex(
+            new StoreIndexer(loaded), shard.evidence, new ChangeQueue(), loop, () -> false);
     rebuilt.start();
     loop.runUntilIdle();
     buildNanos += getCpuNanos();

@@ -32,7 +32,11 @@ final class DiskThreads implements AutoCloseable {
   final ThreadPoolExecutor preloaders =
       createPool("preload-", Math.clamp(Runtime.getRuntime().availableProcessors() - 2L, 1, 8));
 
+  /** Runs the idle steps of preloaded snapshots, which must not delay the node's start. */
+  final ThreadPoolExecutor preparers = createPool("prepare-", preloaders.getCorePoolSize());
+
   DiskThreads() {
+    preparers.setThreadFactory(ThreadPriority.wrapBackgroundFactory(preparers.getThreadFactory()));
     rootWriter.setThreadFactory(ThreadPriority.wrapFactory(rootWriter.getThreadFactory()));
   }
 
@@ -69,7 +73,8 @@ final class DiskThreads implements AutoCloseable {
             shardDownloaders,
             readers,
             background,
-            preloaders)
+            preloaders,
+            preparers)
         .forEach(ThreadPoolExecutor::shutdown);
   }
 }

@@ -75,7 +75,8 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
             nodeId -> isNodeIgnored.test(nodeId),
             groups::size,
             fatalErrorHandler);
-    preloads = new SnapshotPreloads(dataDirectory, context.threads.preloaders);
+    preloads =
+        new SnapshotPreloads(dataDirectory, context.threads.preloaders, context.threads.preparers);
     peers =
         new PeerMonitor(
             context, input -> groups.values().forEach(group -> group.submitInput(input)));

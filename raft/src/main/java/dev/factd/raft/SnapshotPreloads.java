@@ -47,7 +47,6 @@ final class SnapshotPreloads {
                   });
     }
 
-    /** Runs behind the queued reads of other groups' snapshots. */
     void runIdleSteps(Result decoded) {
       CompletableFuture<Void> completion = new CompletableFuture<>();
       synchronized (this) {
@@ -77,19 +76,22 @@ final class SnapshotPreloads {
 
   private final Path dataDirectory;
   private final Executor threads;
+  private final Executor idleThreads;
   private final Map<Integer, Preload> preloads = new HashMap<>();
   private CompletableFuture<Void> discarding = CompletableFuture.completedFuture(null);
 
-  SnapshotPreloads(Path dataDirectory, Executor threads) {
+  SnapshotPreloads(Path dataDirectory, Executor threads, Executor idleThreads) {
     this.dataDirectory = dataDirectory;
     this.threads = threads;
+    this.idleThreads = idleThreads;
   }
 
   void startPreload(int groupId, SnapshotPreloader preloader) {
     discardPreload(groupId);
     Preload preload = new Preload(groupId, preloader);
     var _ =
-        preload.result.thenAcceptAsync(result -> result.ifPresent(preload::runIdleSteps), threads);
+        preload.result.thenAcceptAsync(
+            result -> result.ifPresent(preload::runIdleSteps), idleThreads);
     preloads.put(groupId, preload);
   }
 

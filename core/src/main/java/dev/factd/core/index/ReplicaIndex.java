@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,8 @@ public final class ReplicaIndex implements FactStore.Listener {
   // A busy loop runs few steps a second, so those of a large table read several pages.
   private static final int FACTS_PER_STEP_PAGE = 32_768;
   private static final int MAX_PAGES_PER_STEP = 16;
+  // About three times as long as the build of a page.
+  private static final long YIELD_NANOS_PER_PAGE = 400_000;
   private static final int COMPACTED_BLOCKS_PER_STEP = 8;
 
   /** The newest changes up to this size wait for the delay. A new leader searches them in 0.2 s. */
@@ -52,6 +55,7 @@ public final class ReplicaIndex implements FactStore.Listener {
   private final EvidenceTable evidence;
   private final ChangeQueue changes;
   private final EventLoop loop;
+  private final BooleanSupplier shouldYield;
   private final CoalescedTask step;
   private final StoreIndexer indexer;
   private final ClosureIndex closures;
@@ -86,9 +90,17 @@ public final class ReplicaIndex implements FactStore.Listener {
   private boolean isTracking;
   private boolean isStopped;
 
-  /** The store of {@code indexer} must not have changed since the latter's creation. */
+  /**
+   * The store of {@code indexer} must not have changed since the latter's creation. While {@code
+   * shouldYield}, a build or pass leaves most of its thread to other work.
+   */
   public ReplicaIndex(
-      StoreIndexer indexer, EvidenceTable evidence, ChangeQueue changes, EventLoop loop) {
+      StoreIndexer indexer,
+      EvidenceTable evidence,
+      ChangeQueue changes,
+      EventLoop loop,
+      BooleanSupplier shouldYield) {
+    this.shouldYield = shouldYield;
     this.indexer = indexer;
     this.closures = indexer.closures;
     this.store = indexer.store;
@@ -342,13 +354,15 @@ public final class ReplicaIndex implements FactStore.Listener {
     for (int count = 0; count < pageCount && checkedCursor < LongTable.TAG_LIMIT; count++) {
       advancePass();
     }
-    boolean hasWork = isTracking && searchChanges(keyScan == null ? STEP_SIZE : 4 * STEP_SIZE);
+    boolean hasSearch = isTracking && searchChanges(keyScan == null ? STEP_SIZE : 4 * STEP_SIZE);
     buffer.release();
-    hasWork |= checkedCursor < LongTable.TAG_LIMIT;
+    boolean hasWork = hasSearch || checkedCursor < LongTable.TAG_LIMIT;
     for (int count = 0; count < COMPACTED_BLOCKS_PER_STEP && closures.compact(); count++) {
       hasWork = true;
     }
-    if (hasWork) {
+    if (checkedCursor < LongTable.TAG_LIMIT && !hasSearch && shouldYield.getAsBoolean()) {
+      step.scheduleRun(pageCount * YIELD_NANOS_PER_PAGE);
+    } else if (hasWork) {
       step.queueRun();
     }
   }

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Measures this node's health, and hands over its leaderships while it is degraded. Runs on the
- * node loop.
+ * Measures this node's health, and hands over its leaderships while it is degraded or lacks their
+ * indexes. Runs on the node loop.
  */
 final class HealthMonitor {
   final RoundTripMonitor roundTrips;
@@ -66,6 +66,7 @@ final class HealthMonitor {
     if (report.getDegradation() != previous) {
       environment.onDegradationChange(report);
     }
+    new LeadershipHandover(member).transferUnindexedShards();
     if (report.getDegradation() != Degradation.DEGRADATION_NONE) {
       new LeadershipHandover(member)
           .transferToHealthyNodes(

@@ -43,6 +43,20 @@ final class LeadershipHandover {
         canRepair ? LeadershipHandover::transferAfterScan : ShardReplica::transferLeadership);
   }
 
+  /** Starts a transfer for each shard without its index, if a healthy voter has all its indexes. */
+  void transferUnindexedShards() {
+    for (ShardReplica replica : member.shards.getReplicas()) {
+      if (replica.isLeadingWithoutIndex()) {
+        transferGroup(
+            replica.getLeadership(),
+            voter ->
+                member.directory.getHealthyNanos(voter) >= 0
+                    && !member.directory.getHeartbeat(voter).getIsIndexing(),
+            replica::transferLeadership);
+      }
+    }
+  }
+
   /**
    * Completes {@code completion} when this node leads no group that has another ready voter, and
    * votes in none that can demote it. The last pass gives the successors time to collect this

@@ -481,4 +481,9 @@ final class Member implements ShardHost, RootListener {
   public MemoryAdmission getMemoryAdmission() {
     return memory.admission;
   }
+
+  @Override
+  public boolean hasBusyLeader() {
+    return shards.getReplicas().stream().anyMatch(ShardReplica::isBusyLeader);
+  }
 }

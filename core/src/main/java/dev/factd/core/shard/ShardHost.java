@@ -70,4 +70,7 @@ public interface ShardHost {
   void announceLeadership();
 
   MemoryAdmission getMemoryAdmission();
+
+  /** Whether a replica of this node {@link ShardReplica#isBusyLeader is a busy leader}. */
+  boolean hasBusyLeader();
 }

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -68,6 +69,9 @@ public final class ShardReplica implements StateMachine {
   }
 
   private static final long NO_TERM = 0;
+  private static final int MIN_BUSY_BACKLOG_COUNT = 2_000;
+  // About the cost of a handover.
+  private static final long MAX_UNINDEXED_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int COMPACTION_STEP_SIZE = 1024;
 
   final int shard;
@@ -83,6 +87,7 @@ public final class ShardReplica implements StateMachine {
   // The Raft term in which this replica leads. It then has at most one role: an importer until a
   // new shard is complete, and otherwise a leader, apart from the moment at which it splits.
   private volatile long leadingTerm = NO_TERM;
+  private volatile long leaderStartNanos;
   private volatile @Nullable ShardLeader leader;
   private @Nullable ShardImporter importer;
   private volatile CommittedMembers members;
@@ -98,8 +103,16 @@ public final class ShardReplica implements StateMachine {
     this.randomSeed = randomSeed;
     this.members = members;
     this.store = new FactStore(host.getEvidence(), host.createNoticeLog(shard));
-    this.index =
-        new ReplicaIndex(new StoreIndexer(store), host.getEvidence(), host.getChanges(), loop);
+    this.index = createIndex(new StoreIndexer(store));
+  }
+
+  private ReplicaIndex createIndex(StoreIndexer indexer) {
+    return new ReplicaIndex(
+        indexer,
+        host.getEvidence(),
+        host.getChanges(),
+        loop,
+        () -> leader == null && host.hasBusyLeader());
   }
 
   public void open(ConsensusFactory factory, int preferredLeader) {
@@ -289,6 +302,18 @@ public final class ShardReplica implements StateMachine {
     return current == null ? 0 : current.repairs.getBacklogCount();
   }
 
+  /** Whether this replica leads, and has many stale facts or may have. */
+  public boolean isBusyLeader() {
+    return getBacklogCount() >= MIN_BUSY_BACKLOG_COUNT || (leader != null && !index.isBuilt());
+  }
+
+  /** Whether this replica has led for a while, and still finds stale facts only by its build. */
+  public boolean isLeadingWithoutIndex() {
+    return leader != null
+        && !index.isBuilt()
+        && loop.getNanoTime() - leaderStartNanos > MAX_UNINDEXED_NANOS;
+  }
+
   /** Runs {@code action} on the shard loop if this replica leads. */
   public void runAsLeader(Consumer<ShardLeader> action) {
     runAsLeader(action, () -> {});
@@ -428,6 +453,7 @@ public final class ShardReplica implements StateMachine {
 
   @Override
   public void onLeaderStart(long term) {
+    leaderStartNanos = loop.getNanoTime();
     leadingTerm = term;
     index.start();
     startRole();
@@ -538,7 +564,7 @@ public final class ShardReplica implements StateMachine {
     store.destroy();
     store = next;
     replayMemory.recordLoadedSnapshot();
-    index = new ReplicaIndex(indexer, host.getEvidence(), host.getChanges(), loop);
+    index = createIndex(indexer);
     if (isCaughtUp) {
       index.start();
     }

@@ -73,13 +73,7 @@ class ReplicaIndexTest {
   @Test
   void preparedIndexListsTheStaleFactsWithoutAPass() {
     Follower follower = new Follower(1);
-    int factCount = 20_000;
-    for (int fact = 0; fact < factCount; fact++) {
-      follower.logCommit(fact);
-      while (!follower.logEntries.isEmpty()) {
-        Follower.runNext(follower.logEntries);
-      }
-    }
+    follower.storeCommits(20_000);
     follower.writeKey(Follower.getHash(KeyHash.EVIDENCE, 10));
     follower.writeKey(Follower.getHash(KeyHash.FACT, 1));
     follower.writeKey(Follower.getHash(KeyHash.EVIDENCE, 11));
@@ -97,12 +91,32 @@ class ReplicaIndexTest {
         .hasSameElementsAs(follower.listIndexedStaleFacts());
   }
 
+  @Test
+  void buildWaitsBetweenItsStepsWhileALeaderOfTheNodeIsBusy() {
+    Follower follower = new Follower(1);
+    follower.storeCommits(2_000);
+    follower.restartIndex(0);
+    follower.hasBusyLeader = true;
+
+    follower.index.start();
+
+    assertThat(follower.tasks).isEmpty();
+    assertThat(follower.index.isBuilt()).isFalse();
+    follower.hasBusyLeader = false;
+    Follower.runNext(follower.timers);
+    while (!follower.tasks.isEmpty()) {
+      Follower.runNext(follower.tasks);
+    }
+    assertThat(follower.index.isBuilt()).isTrue();
+  }
+
   /** A replica that gets its log entries and its revisions with independent delays. */
   private static final class Follower implements EventLoop {
     final EvidenceTable evidence = new EvidenceTable();
     final FactStore store = new FactStore(evidence, new TestNoticeLog());
     final ChangeQueue changes = new ChangeQueue();
-    ReplicaIndex index = new ReplicaIndex(new StoreIndexer(store), evidence, changes, this);
+    ReplicaIndex index =
+        new ReplicaIndex(new StoreIndexer(store), evidence, changes, this, this::isNodeBusy);
     final RecordEncoder encoder = new RecordEncoder(Dictionary.EMPTY, null);
     final ClosureBuilder builder = new ClosureBuilder();
     final LongList keys = new LongArrayList();
@@ -112,6 +126,7 @@ class ReplicaIndexTest {
     final Queue<Runnable> timers = new ArrayDeque<>();
     final SplittableRandom random;
     long ordinal;
+    boolean hasBusyLeader;
 
     Follower(long seed) {
       random = new SplittableRandom(seed);
@@ -135,6 +150,19 @@ class ReplicaIndexTest {
     @Override
     public long getWallClockMillis() {
       return 0;
+    }
+
+    boolean isNodeBusy() {
+      return hasBusyLeader;
+    }
+
+    void storeCommits(int factCount) {
+      for (int fact = 0; fact < factCount; fact++) {
+        logCommit(fact);
+        while (!logEntries.isEmpty()) {
+          runNext(logEntries);
+        }
+      }
     }
 
     void runRandomAction() {
@@ -182,7 +210,7 @@ class ReplicaIndexTest {
       }
       StoreIndexer indexer = new StoreIndexer(store);
       for (int count = 0; count < idleStepCount && indexer.prepareIndex(); count++) {}
-      index = new ReplicaIndex(indexer, evidence, changes, this);
+      index = new ReplicaIndex(indexer, evidence, changes, this, this::isNodeBusy);
     }
 
     void completePass() {

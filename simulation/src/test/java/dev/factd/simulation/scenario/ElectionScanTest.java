@@ -4,20 +4,18 @@ import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.scenario.Inspections.setVersion;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
 import dev.factd.protocol.DefineRequest;
+import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each task of the leader takes 10 ms, so a pass over its 10,000 other facts would take 1.5 s. */
 class ElectionScanTest {
@@ -46,18 +44,33 @@ class ElectionScanTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A restarted node is ready, and can be elected, before it has built its index",
-      withExceptions = OpenBugException.class)
   void restartedLeaderFindsAStaleFactAsSoonAsItIsReady() {
-    boolean isScanning = isScanningAfterRestart(0);
-
-    assertBugIsFixed(() -> assertThat(isScanning).isFalse());
+    assertThat(isScanningAfterRestart(0)).isFalse();
   }
 
   @Test
   void restartedLeaderFindsAStaleFactOnceItHasBuiltItsIndex() {
     assertThat(isScanningAfterRestart(30_000)).isFalse();
+  }
+
+  /** The replica gets its snapshot from a peer, so it has no time for the build before it votes. */
+  @Test
+  void leaderWithoutItsIndexHandsOverToAVoterThatHasOne() {
+    try (TestCluster context = defineFacts(DegradedNodeTest.startCluster(1))) {
+      context.functionVersions.put("risk", 2);
+      context.restartWithDisk(0, new Disk());
+      context.cluster.getNode(0).getShardLoop(0).setTaskDuration(10 * MILLISECOND);
+      context.waitUntilReady(0);
+      context.electLeader(SHARD_GROUP, 0);
+      assertThat(context.getStatus(0).getShards(0).getLeader().getIsScanning()).isTrue();
+
+      context.runFor(700);
+
+      assertThat(context.getReplica(0, SHARD_GROUP).isLeader()).isFalse();
+      var progress = waitForRepairs(context, context.putEvidence("rate", 1).getRevision(), 700);
+      assertThat(progress.getIsScanning()).isFalse();
+      assertThat(progress.getStaleCount()).isOne();
+    }
   }
 
   private static boolean isScanningAfterRestart(int electionDelayMillis) {
@@ -120,7 +133,10 @@ class ElectionScanTest {
   }
 
   private static TestCluster startCluster() {
-    TestCluster context = new TestCluster(1);
+    return defineFacts(new TestCluster(1));
+  }
+
+  private static TestCluster defineFacts(TestCluster context) {
     context.functionVersions.put("risk", 1);
     DefineRequest request =
         context.createDefineRequest(IntStream.range(0, 10_000).mapToObj(i -> "fee/" + i).toList());
