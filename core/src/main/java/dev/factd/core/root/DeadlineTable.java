@@ -41,6 +41,17 @@ final class DeadlineTable {
     return deadlines.get(hash);
   }
 
+  /** See {@link LongTable#prefetch}. */
+  void prefetch(long hash) {
+    deadlines.prefetch(hash);
+  }
+
+  /** Returns the deadline of a put at {@code clockMillis}, or 0. {@code ttlMillis} is unsigned. */
+  static long computeDeadline(long clockMillis, int ttlMillis) {
+    // The entry's stamp is rounded down.
+    return ttlMillis == 0 ? 0 : clockMillis + Integer.toUnsignedLong(ttlMillis) + 1;
+  }
+
   /** A {@code deadlineMillis} of 0 removes the record. */
   void put(long hash, long deadlineMillis) {
     if (deadlineMillis == 0) {

@@ -176,9 +176,7 @@ final class EntryRows {
   }
 
   private RootRecord computePut(FlatChange put, PendingRow pending, @Nullable RootRecord previous) {
-    long ttlMillis = Integer.toUnsignedLong(put.ttlMillis());
-    // The entry's stamp is rounded down.
-    long deadline = ttlMillis == 0 ? 0 : table.getClockMillis() + ttlMillis + 1;
+    long deadline = DeadlineTable.computeDeadline(table.getClockMillis(), put.ttlMillis());
     RootRecord published = pending.row == null ? previous : pending.getPublishedRow();
     long version = revision;
     long valueVersion = revision;

@@ -106,6 +106,9 @@ final class EvidenceRows {
     if (KeyHash.getKind(hash) == KeyHash.EVIDENCE && loadedRow.wrapRow(buffer, length)) {
       evidenceChanges.recordChange(hash, loadedRow.getVersion());
       records[KeyHash.EVIDENCE].putUnshared(hash, buffer, length);
+      if (loadedRow.getDeadlineMillis() != 0) {
+        deadlines.put(hash, loadedRow.getDeadlineMillis());
+      }
     } else {
       byte[] encoded = Arrays.copyOf(buffer, length);
       put(hash, RootRecord.decode(encoded), encoded, length);

@@ -1,5 +1,7 @@
 package dev.factd.core.root;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.MemorySize;
@@ -239,11 +241,18 @@ public final class EvidenceTable {
     recordChange(hash);
   }
 
-  /** The key must have no row or a {@link PlainRow}, and the new one must be plain too. */
-  void putPlainRow(long hash, long version, byte[] source, int offset, int length) {
-    rows.evidenceChanges.recordChange(hash, version);
-    rows.records[KeyHash.EVIDENCE].put(hash, source, offset, length);
-    recordChange(hash);
+  /**
+   * Each key must have no row or a {@link PlainRow}, and the new one must be plain too. See {@link
+   * RecordTable#putAll}.
+   */
+  void putPlainRows(long version, LongArrayList hashes, byte[] source, IntArrayList endOffsets) {
+    for (int index = 0; index < hashes.size(); index++) {
+      rows.evidenceChanges.recordChange(hashes.getLong(index), version);
+    }
+    rows.records[KeyHash.EVIDENCE].putAll(hashes, source, endOffsets);
+    for (int index = 0; index < hashes.size(); index++) {
+      recordChange(hashes.getLong(index));
+    }
   }
 
   private void recordChange(long hash) {

@@ -2,6 +2,7 @@ package dev.factd.core.root;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
@@ -32,33 +33,37 @@ final class PlainPuts {
 
   private final EvidenceTable table;
   private final long revision;
+  private final long clockMillis;
   private final long wallClockMillis;
 
-  // The LoggedWrite.changes of all writes. The next five arrays have an element for each change.
+  // The LoggedWrite.changes of all writes. The next six arrays have an element for each change.
   private final byte[] changeBytes;
   private final long[] hashes;
   private final int[] keyOffsets;
   private final int[] keyLengths;
   private final int[] valueOffsets;
   private final int[] valueLengths;
+  private final int[] ttlMillis;
 
   // By write, the index of its first change, and finally the number of changes.
   private final int[] firstChangeIndexes;
-  private final BitSet deleteOrTtlIndexes = new BitSet();
+  private final BitSet deleteIndexes = new BitSet();
   private final LongSet repeatedHashes = new LongOpenHashSet(0);
 
   private final LongArrayList prefetchGroup = new LongArrayList();
   private int prefetchEndIndex;
   private final byte[] previousBytes;
   private final PlainRow previousRow = new PlainRow();
-  // The new rows of one write, and by change the offset after its row.
+  // The rows that the table still lacks, in order, and the offset after each.
   private final ByteWriter rowWriter = new ByteWriter();
-  private final int[] rowEndOffsets;
+  private final LongArrayList rowHashes = new LongArrayList();
+  private final IntArrayList rowEndOffsets = new IntArrayList();
 
   private PlainPuts(
       EvidenceTable table, long revision, DecodedEntry entry, int changeCount, int byteCount) {
     this.table = table;
     this.revision = revision;
+    clockMillis = entry.header().getClockMs();
     wallClockMillis = entry.header().getWallClockMs();
     publishedHashes = new LongArrayList(changeCount);
     changeBytes = new byte[byteCount];
@@ -67,7 +72,7 @@ final class PlainPuts {
     keyLengths = new int[changeCount];
     valueOffsets = new int[changeCount];
     valueLengths = new int[changeCount];
-    rowEndOffsets = new int[changeCount];
+    ttlMillis = new int[changeCount];
     firstChangeIndexes = new int[entry.writes().size() + 1];
     previousBytes = new byte[MAX_ROW_BYTES];
   }
@@ -129,8 +134,9 @@ final class PlainPuts {
     keyOffsets[index] = reader.skip(keyLengths[index]);
     valueLengths[index] = reader.readInt();
     valueOffsets[index] = reader.skip(valueLengths[index]);
-    if (reader.readVarint() != 0 || kind != Change.PUT_FIELD_NUMBER) {
-      deleteOrTtlIndexes.set(index);
+    ttlMillis[index] = reader.readInt();
+    if (kind != Change.PUT_FIELD_NUMBER) {
+      deleteIndexes.set(index);
     }
     return (kind == Change.PUT_FIELD_NUMBER || kind == Change.DELETE_EVIDENCE_FIELD_NUMBER)
         && KeyHash.getKind(hash) == KeyHash.EVIDENCE
@@ -138,25 +144,42 @@ final class PlainPuts {
             changeBytes, keyOffsets[index], keyOffsets[index] + keyLengths[index]);
   }
 
-  /** Publishes all rows of a write, or returns false and changes nothing. */
+  /**
+   * Takes all rows of a write, or returns false and changes nothing. The table has them after
+   * {@link #flushRows} at the latest.
+   */
   boolean tryPublishWrite(int writeIndex) {
     int firstIndex = firstChangeIndexes[writeIndex];
     int endIndex = firstChangeIndexes[writeIndex + 1];
-    rowWriter.truncate(0);
+    if (firstIndex >= prefetchEndIndex) {
+      flushRows();
+    }
+    int rowCount = rowHashes.size();
+    int byteCount = rowWriter.getLength();
     for (int index = firstIndex; index < endIndex; index++) {
       if (index >= prefetchEndIndex) {
         prefetchRecords(index);
       }
       if (!tryEncodeRow(index)) {
+        rowHashes.size(rowCount);
+        rowEndOffsets.size(rowCount);
+        rowWriter.truncate(byteCount);
         return false;
       }
     }
-    for (int index = firstIndex, offset = 0; index < endIndex; offset = rowEndOffsets[index++]) {
-      table.putPlainRow(
-          hashes[index], revision, rowWriter.getArray(), offset, rowEndOffsets[index] - offset);
-      publishedHashes.add(hashes[index]);
+    DeadlineTable deadlines = table.getRows().deadlines;
+    for (int index = firstIndex; index < endIndex; index++) {
+      deadlines.put(hashes[index], DeadlineTable.computeDeadline(clockMillis, ttlMillis[index]));
     }
     return true;
+  }
+
+  void flushRows() {
+    table.putPlainRows(revision, rowHashes, rowWriter.getArray(), rowEndOffsets);
+    publishedHashes.addAll(rowHashes);
+    rowHashes.clear();
+    rowEndOffsets.clear();
+    rowWriter.truncate(0);
   }
 
   private void prefetchRecords(int firstIndex) {
@@ -164,6 +187,10 @@ final class PlainPuts {
     prefetchGroup.clear();
     prefetchGroup.addElements(0, hashes, firstIndex, prefetchEndIndex - firstIndex);
     table.prefetchRecords(prefetchGroup);
+    DeadlineTable deadlines = table.getRows().deadlines;
+    for (int index = firstIndex; index < prefetchEndIndex && !deadlines.isEmpty(); index++) {
+      deadlines.prefetch(hashes[index]);
+    }
   }
 
   private boolean hasOwner(int index) {
@@ -175,7 +202,7 @@ final class PlainPuts {
   }
 
   private boolean tryEncodeRow(int index) {
-    if (deleteOrTtlIndexes.get(index)
+    if (deleteIndexes.get(index)
         || repeatedHashes.contains(hashes[index])
         || hasOwner(index)) {
       return false;
@@ -196,11 +223,12 @@ final class PlainPuts {
                 previousRow.getVersion(), previousRow.getChangeTimes(), wallClockMillis);
       }
     }
-    PlainRow.writeHeader(rowWriter, revision, times, keyLengths[index]);
+    PlainRow.writeHeader(rowWriter, revision, DeadlineTable.computeDeadline(clockMillis, ttlMillis[index]), times, keyLengths[index]);
     rowWriter
         .writeRaw(changeBytes, keyOffsets[index], keyLengths[index])
         .writeRaw(changeBytes, valueOffsets[index], valueLengths[index]);
-    rowEndOffsets[index] = rowWriter.getLength();
+    rowHashes.add(hashes[index]);
+    rowEndOffsets.add(rowWriter.getLength());
     return true;
   }
 }

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable view of an encoded {@link RootRecord}. An evidence row is <em>plain</em> if it has a
- * value, no deadline and no system key, so that only its table and the {@link ChangeFilter} record
- * it.
+ * value and no system key, so that only its table, the {@link ChangeFilter} and the {@link
+ * DeadlineTable} record it.
  */
 final class PlainRow {
   private static final int OPTIONAL_REVISION_FLAGS =
@@ -18,6 +18,7 @@ final class PlainRow {
 
   private final ByteReader reader = new ByteReader(new byte[0], 0);
   private long version;
+  private long deadlineMillis;
   private @Nullable ChangeTimes changeTimes;
   private int keyOffset;
   private int valueOffset;
@@ -29,12 +30,13 @@ final class PlainRow {
   boolean wrapRow(byte[] bytes, int length) {
     version = reader.wrap(bytes, 0).readLong() >>> 1;
     int flags = reader.readInt();
-    if ((flags & (RootRecord.IS_DELETED | RootRecord.HAS_DEADLINE)) != 0) {
+    if ((flags & RootRecord.IS_DELETED) != 0) {
       return false;
     }
     for (int count = Integer.bitCount(flags & OPTIONAL_REVISION_FLAGS); count > 0; count--) {
       reader.readVarint();
     }
+    deadlineMillis = (flags & RootRecord.HAS_DEADLINE) == 0 ? 0 : reader.readVarint();
     changeTimes =
         (flags & RootRecord.HAS_CHANGE_TIMES) == 0 ? null : ChangeTimes.decode(reader, version);
     keyOffset = reader.skip(reader.readInt());
@@ -46,6 +48,11 @@ final class PlainRow {
 
   long getVersion() {
     return version;
+  }
+
+  /** Returns 0 if the record does not expire. */
+  long getDeadlineMillis() {
+    return deadlineMillis;
   }
 
   @Nullable ChangeTimes getChangeTimes() {
@@ -62,8 +69,11 @@ final class PlainRow {
 
   /** Starts a row that got its value at {@code revision}. The key and the value must follow. */
   static void writeHeader(
-      ByteWriter writer, long revision, @Nullable ChangeTimes times, int keyLength) {
-    writer.writeLong(revision << 1).writeVarint(times == null ? 0 : RootRecord.HAS_CHANGE_TIMES);
+      ByteWriter writer, long revision, long deadlineMillis, @Nullable ChangeTimes times, int keyLength) {
+    writer.writeLong(revision << 1).writeVarint((deadlineMillis == 0 ? 0 : RootRecord.HAS_DEADLINE) | (times == null ? 0 : RootRecord.HAS_CHANGE_TIMES));
+    if (deadlineMillis != 0) {
+      writer.writeVarint(deadlineMillis);
+    }
     if (times != null) {
       times.encode(writer, revision);
     }

@@ -113,6 +113,7 @@ final class RootState {
         applier.applyNextWrite(write, changes);
       }
     }
+    puts.flushRows();
     long[] plainHashes = puts.publishedHashes.toLongArray();
     long[] changedHashes = Longs.concat(plainHashes, rows.publishRows());
     return new Applied(

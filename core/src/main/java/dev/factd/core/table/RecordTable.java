@@ -1,5 +1,6 @@
 package dev.factd.core.table;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 public final class RecordTable {
   private static final int COMPACTION_PAGE_SIZE = 1024;
+  // Readers wait for this many copies at most.
+  private static final int PUT_GROUP_SIZE = 16;
 
   private final LongTable handles;
   private final int stampBytes;
@@ -249,15 +252,61 @@ public final class RecordTable {
   public void put(long hash, byte[] source, int offset, int length) {
     preserveOriginal(hash);
     long handle = handles.get(hash);
-    if (length <= RecordHeap.MAX_CELL_BYTES && heap.shouldReuseCell(handle, length - stampBytes)) {
+    if (shouldReuseCell(handle, length)) {
       long lockStamp = freeLock.writeLock();
-      long newHandle = heap.overwrite(handle, source, offset + stampBytes, length - stampBytes);
-      if (newHandle != handle || stampBytes > 0) {
-        handles.put(hash, newHandle, readStamp(source, offset));
-      }
+      overwriteRecord(hash, handle, source, offset, length);
       freeLock.unlockWrite(lockStamp);
     } else {
       replaceRecord(hash, handle, source, offset, length);
+    }
+  }
+
+  /**
+   * Puts the consecutive records of {@code source}, which end at {@code endOffsets}. Their {@code
+   * hashes} must differ. A lock waits for all earlier stores, so a group of records shares one, and
+   * their cache misses overlap.
+   */
+  public void putAll(LongArrayList hashes, byte[] source, IntArrayList endOffsets) {
+    long[] reusedHandles = new long[Math.min(hashes.size(), PUT_GROUP_SIZE)];
+    for (int start = 0; start < hashes.size(); start += PUT_GROUP_SIZE) {
+      int end = Math.min(hashes.size(), start + PUT_GROUP_SIZE);
+      int startOffset = start == 0 ? 0 : endOffsets.getInt(start - 1);
+      boolean hasReusedCell = false;
+      for (int index = start, offset = startOffset; index < end; offset = endOffsets.getInt(index++)) {
+        long hash = hashes.getLong(index);
+        int length = endOffsets.getInt(index) - offset;
+        preserveOriginal(hash);
+        long handle = handles.get(hash);
+        if (shouldReuseCell(handle, length)) {
+          hasReusedCell = true;
+          reusedHandles[index - start] = handle;
+        } else {
+          reusedHandles[index - start] = 0;
+          replaceRecord(hash, handle, source, offset, length);
+        }
+      }
+      if (hasReusedCell) {
+        long lockStamp = freeLock.writeLock();
+        for (int index = start, offset = startOffset; index < end; offset = endOffsets.getInt(index++)) {
+          if (reusedHandles[index - start] != 0) {
+            overwriteRecord(
+                hashes.getLong(index), reusedHandles[index - start], source, offset, endOffsets.getInt(index) - offset);
+          }
+        }
+        freeLock.unlockWrite(lockStamp);
+      }
+    }
+  }
+
+  private boolean shouldReuseCell(long handle, int length) {
+    return length <= RecordHeap.MAX_CELL_BYTES && heap.shouldReuseCell(handle, length - stampBytes);
+  }
+
+  /** Requires the write lock. */
+  private void overwriteRecord(long hash, long handle, byte[] source, int offset, int length) {
+    long newHandle = heap.overwrite(handle, source, offset + stampBytes, length - stampBytes);
+    if (newHandle != handle || stampBytes > 0) {
+      handles.put(hash, newHandle, readStamp(source, offset));
     }
   }
 

@@ -77,7 +77,9 @@ class PlainPutsTest {
     DecodedEntry entry =
         DecodedEntry.of(createEntry(FlatChange.encodeWrite(createPuts(1, "a", "b"))));
 
-    assertThat(PlainPuts.scanEntry(table, 2, entry).tryPublishWrite(0)).isTrue();
+    PlainPuts puts = PlainPuts.scanEntry(table, 2, entry);
+    assertThat(puts.tryPublishWrite(0)).isTrue();
+    puts.flushRows();
     assertThat(PlainPuts.scanEntry(table, 3, entry).tryPublishWrite(0)).isFalse();
     assertThat(table.getVersion(KeyHash.of(KeyHash.EVIDENCE, "b"))).isEqualTo(2);
   }
@@ -164,7 +166,7 @@ class PlainPutsTest {
     }
     return random.nextInt(15) == 0
         ? change.setDeleteEvidence(key)
-        : change.setPut(put.setTtlMs(random.nextInt(15) == 0 ? 1000 : 0));
+        : change.setPut(put.setTtlMs(random.nextInt(5) == 0 ? random.nextInt() : 0));
   }
 
   private static void assertEqualTables(EvidenceTable actual, EvidenceTable expected) {
