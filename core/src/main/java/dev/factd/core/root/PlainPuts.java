@@ -2,12 +2,12 @@ package dev.factd.core.root;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.RecordTable;
 import dev.factd.protocol.Change;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -202,9 +202,7 @@ final class PlainPuts {
   }
 
   private boolean tryEncodeRow(int index) {
-    if (deleteIndexes.get(index)
-        || repeatedHashes.contains(hashes[index])
-        || hasOwner(index)) {
+    if (deleteIndexes.get(index) || repeatedHashes.contains(hashes[index]) || hasOwner(index)) {
       return false;
     }
     RecordTable records = table.getRows().getRecords(KeyHash.EVIDENCE);
@@ -223,7 +221,12 @@ final class PlainPuts {
                 previousRow.getVersion(), previousRow.getChangeTimes(), wallClockMillis);
       }
     }
-    PlainRow.writeHeader(rowWriter, revision, DeadlineTable.computeDeadline(clockMillis, ttlMillis[index]), times, keyLengths[index]);
+    PlainRow.writeHeader(
+        rowWriter,
+        revision,
+        DeadlineTable.computeDeadline(clockMillis, ttlMillis[index]),
+        times,
+        keyLengths[index]);
     rowWriter
         .writeRaw(changeBytes, keyOffsets[index], keyLengths[index])
         .writeRaw(changeBytes, valueOffsets[index], valueLengths[index]);

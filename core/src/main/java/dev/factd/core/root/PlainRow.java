@@ -69,8 +69,16 @@ final class PlainRow {
 
   /** Starts a row that got its value at {@code revision}. The key and the value must follow. */
   static void writeHeader(
-      ByteWriter writer, long revision, long deadlineMillis, @Nullable ChangeTimes times, int keyLength) {
-    writer.writeLong(revision << 1).writeVarint((deadlineMillis == 0 ? 0 : RootRecord.HAS_DEADLINE) | (times == null ? 0 : RootRecord.HAS_CHANGE_TIMES));
+      ByteWriter writer,
+      long revision,
+      long deadlineMillis,
+      @Nullable ChangeTimes times,
+      int keyLength) {
+    writer
+        .writeLong(revision << 1)
+        .writeVarint(
+            (deadlineMillis == 0 ? 0 : RootRecord.HAS_DEADLINE)
+                | (times == null ? 0 : RootRecord.HAS_CHANGE_TIMES));
     if (deadlineMillis != 0) {
       writer.writeVarint(deadlineMillis);
     }

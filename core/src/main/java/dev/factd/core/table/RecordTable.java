@@ -1,7 +1,7 @@
 package dev.factd.core.table;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.DataInputStream;
@@ -272,7 +272,9 @@ public final class RecordTable {
       int end = Math.min(hashes.size(), start + PUT_GROUP_SIZE);
       int startOffset = start == 0 ? 0 : endOffsets.getInt(start - 1);
       boolean hasReusedCell = false;
-      for (int index = start, offset = startOffset; index < end; offset = endOffsets.getInt(index++)) {
+      for (int index = start, offset = startOffset;
+          index < end;
+          offset = endOffsets.getInt(index++)) {
         long hash = hashes.getLong(index);
         int length = endOffsets.getInt(index) - offset;
         preserveOriginal(hash);
@@ -287,10 +289,16 @@ public final class RecordTable {
       }
       if (hasReusedCell) {
         long lockStamp = freeLock.writeLock();
-        for (int index = start, offset = startOffset; index < end; offset = endOffsets.getInt(index++)) {
+        for (int index = start, offset = startOffset;
+            index < end;
+            offset = endOffsets.getInt(index++)) {
           if (reusedHandles[index - start] != 0) {
             overwriteRecord(
-                hashes.getLong(index), reusedHandles[index - start], source, offset, endOffsets.getInt(index) - offset);
+                hashes.getLong(index),
+                reusedHandles[index - start],
+                source,
+                offset,
+                endOffsets.getInt(index) - offset);
           }
         }
         freeLock.unlockWrite(lockStamp);

@@ -4,6 +4,7 @@ import static dev.factd.simulation.scenario.Inspections.listAll;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.MethodSource;
 import dev.factd.core.api.Cancellation;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Definition;
@@ -136,9 +137,11 @@ class UnblockedInputWaitTest {
     }
   }
 
-  @Test
-  void laterWaitCoversReadersWhoseInputWasDefinedAfterAnEarlierWait() {
-    try (TestCluster context = new TestCluster(1, 2)) {
+  /** In about one seed of seven, a poll falls between a new session and its watches. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void laterWaitCoversReadersWhoseInputWasDefinedAfterAnEarlierWait(int seed) {
+    try (TestCluster context = new TestCluster(seed, 2)) {
       context.electLeader(TestCluster.SHARD_GROUP + 1, INPUT_LEADER);
       String cost = context.findKey("cost", 1);
       defineReaders(context, cost, 0, 100);
@@ -198,6 +201,10 @@ class UnblockedInputWaitTest {
 
       assertThat(isDone).isTrue();
     }
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.rangeClosed(1, 30);
   }
 
   private static long writeAndWait(TestCluster context) {

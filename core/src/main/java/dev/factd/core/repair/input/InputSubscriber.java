@@ -166,7 +166,7 @@ public final class InputSubscriber {
   public Map<Integer, Long> pollPublishedVersions() {
     Map<Integer, Long> versions = new HashMap<>();
     for (Source source : sources.values()) {
-      if (watches.hasChanges()) {
+      if (watches.hasChanges() || watches.isResending(source.channel.shard)) {
         versions.put(source.channel.shard, 0L);
       } else if (watches.hasWatches(source.channel.shard)
           || Iterables.any(

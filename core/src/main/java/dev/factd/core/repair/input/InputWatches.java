@@ -169,6 +169,11 @@ public final class InputWatches {
     resendCursor = 0;
   }
 
+  /** If so, {@code shard} may lack some watches, and would not report their changes. */
+  boolean isResending(int shard) {
+    return hasShardMapChanged || restartedShards.get(shard);
+  }
+
   void resendWatches() {
     if (restartedShards.isEmpty() && !hasShardMapChanged) {
       return;
