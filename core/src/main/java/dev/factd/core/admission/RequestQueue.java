@@ -128,9 +128,9 @@ public final class RequestQueue {
     }
   }
 
-  /** Whether requests of {@code clientId} wait for room in the window. */
+  /** Whether the unfinished requests of {@code clientId} exceed those of a light client. */
   public synchronized boolean hasBacklog(long clientId) {
-    return isWindowFull() && queue.getClientCost(clientId) >= lightCost;
+    return queue.getClientCost(clientId) + window.getClientCost(clientId) >= lightCost;
   }
 
   private void startRequests() {

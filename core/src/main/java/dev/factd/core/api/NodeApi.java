@@ -44,6 +44,7 @@ import dev.factd.protocol.WriteResponse;
 import dev.factd.protocol.WriteResponses;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -77,10 +78,13 @@ public interface NodeApi {
   /**
    * Like {@link #write} for each of {@code requests}, at a fraction of the cost. Each must satisfy
    * {@link #isEvidenceWrite}. {@code sink} gets one response for each, as on StreamWrites, in
-   * groups and on any thread.
+   * groups and on any thread. {@code executor} builds the responses of admitted writes.
    */
   void writeEvidence(
-      List<WriteRequest> requests, Cancellation cancellation, Consumer<WriteResponses> sink);
+      List<WriteRequest> requests,
+      Cancellation cancellation,
+      Executor executor,
+      Consumer<WriteResponses> sink);
 
   /**
    * Whether {@code request} has changes, all are puts and deletes of evidence, and it is no step of

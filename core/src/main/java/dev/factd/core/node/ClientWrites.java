@@ -30,6 +30,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,9 +40,9 @@ final class ClientWrites {
   // A write costs the node loops about as much as 3 of its changes do.
   private static final int WRITE_COST = 3;
   // The window then holds at most 16 MiB, which is half of the smallest limit of request bytes.
-  private static final int BYTES_PER_COST = 256;
-  // 16,384 single writes: 100,000 a second in a large cluster, where each may take 150 ms.
-  private static final int WINDOW_COST = 65_536;
+  private static final int BYTES_PER_COST = 128;
+  // 32,768 single writes: 130,000 a second in a large cluster, where each may take 250 ms.
+  private static final int WINDOW_COST = 131_072;
   // The records of a batch stay in the cache from their prefetch to their admission.
   private static final int BATCH_COST = 1024;
 
@@ -100,7 +101,10 @@ final class ClientWrites {
 
   /** See {@link dev.factd.core.api.NodeApi#writeEvidence}. */
   void submitEvidenceWrites(
-      List<WriteRequest> requests, Cancellation cancellation, Consumer<WriteResponses> sink) {
+      List<WriteRequest> requests,
+      Cancellation cancellation,
+      Executor executor,
+      Consumer<WriteResponses> sink) {
     for (int start = 0, end = 0; start < requests.size(); start = end) {
       long clientId = requests.get(start).getId().getClientId();
       long cost = 0;
@@ -111,7 +115,8 @@ final class ClientWrites {
           end++) {
         cost += computeCost(requests.get(end));
       }
-      WriteBatch batch = admitBatch(requests.subList(start, end), cost, cancellation, sink);
+      WriteBatch batch =
+          admitBatch(requests.subList(start, end), cost, cancellation, executor, sink);
       try {
         if (!batch.isEmpty()) {
           var _ =
@@ -149,9 +154,11 @@ final class ClientWrites {
       List<WriteRequest> requests,
       long cost,
       Cancellation cancellation,
+      Executor executor,
       Consumer<WriteResponses> sink) {
     int nodeId = member.getConfig().nodeId();
-    WriteBatch batch = new WriteBatch(nodeId, member.loop, cancellation, this::releaseWrites, sink);
+    WriteBatch batch =
+        new WriteBatch(nodeId, member.loop, cancellation, this::releaseWrites, executor, sink);
     WriteResponses.Builder refusals = WriteResponses.newBuilder();
     try {
       checkBacklog(requests.getFirst().getId().getClientId(), cost);

@@ -66,6 +66,7 @@ import dev.factd.protocol.WriteResponses;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -195,8 +196,11 @@ public final class Node implements NodeApi {
 
   @Override
   public void writeEvidence(
-      List<WriteRequest> requests, Cancellation cancellation, Consumer<WriteResponses> sink) {
-    writes.submitEvidenceWrites(requests, cancellation, sink);
+      List<WriteRequest> requests,
+      Cancellation cancellation,
+      Executor executor,
+      Consumer<WriteResponses> sink) {
+    writes.submitEvidenceWrites(requests, cancellation, executor, sink);
   }
 
   @Override

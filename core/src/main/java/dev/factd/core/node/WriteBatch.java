@@ -9,9 +9,12 @@ import dev.factd.core.root.WriteCaller;
 import dev.factd.core.table.MemorySize;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.protocol.WriteResponses;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -27,14 +30,10 @@ final class WriteBatch {
   }
 
   private final class Call implements WriteCaller {
-    final long sequence;
-    final long requestBytes;
-    final MemorySize growth;
+    final int index;
 
-    Call(long sequence, long requestBytes, MemorySize growth) {
-      this.sequence = sequence;
-      this.requestBytes = requestBytes;
-      this.growth = growth;
+    Call(int index) {
+      this.index = index;
     }
 
     @Override
@@ -44,9 +43,8 @@ final class WriteBatch {
 
     @Override
     public void completeWrite(WriteResponse response) {
-      responses.addResponses(response.toBuilder().setSequence(sequence).setNodeId(nodeId));
-      endedRequestBytes += requestBytes;
-      endedGrowth = growth.equals(MemorySize.ZERO) ? endedGrowth : endedGrowth.plus(growth);
+      endedIndexes.add(index);
+      endedResponses.add(response);
       flush.queueRun();
     }
 
@@ -59,24 +57,30 @@ final class WriteBatch {
   private final int nodeId;
   private final Cancellation cancellation;
   private final Releaser releaser;
+  private final Executor executor;
   private final Consumer<WriteResponses> sink;
   private final CoalescedTask flush;
   private final List<FlatWrite> writes = new ArrayList<>();
-  private final List<Call> calls = new ArrayList<>();
+  // By the index of a write. They do not change after the start.
+  private final LongArrayList sequences = new LongArrayList();
+  private final LongArrayList requestByteCounts = new LongArrayList();
+  private final List<MemorySize> growths = new ArrayList<>();
   private final CompletableFuture<Void> firstResponse = new CompletableFuture<>();
-  private final WriteResponses.Builder responses = WriteResponses.newBuilder();
-  private long endedRequestBytes;
-  private MemorySize endedGrowth = MemorySize.ZERO;
+  // The writes that have ended since the last flush.
+  private IntArrayList endedIndexes = new IntArrayList();
+  private List<WriteResponse> endedResponses = new ArrayList<>();
 
   WriteBatch(
       int nodeId,
       EventLoop loop,
       Cancellation cancellation,
       Releaser releaser,
+      Executor executor,
       Consumer<WriteResponses> sink) {
     this.nodeId = nodeId;
     this.cancellation = cancellation;
     this.releaser = releaser;
+    this.executor = executor;
     this.sink = sink;
     flush = new CoalescedTask(loop, this::flushResponses);
   }
@@ -87,25 +91,26 @@ final class WriteBatch {
 
   void addWrite(FlatWrite write, long requestBytes, MemorySize growth) {
     writes.add(write);
-    calls.add(new Call(write.getId().getSequence(), requestBytes, growth));
+    sequences.add(write.getId().getSequence());
+    requestByteCounts.add(requestBytes);
+    growths.add(growth);
   }
 
   /** Passes each write on, and keeps none. The result completes with the first response. */
   CompletableFuture<Void> startWrites(BiConsumer<FlatWrite, WriteCaller> submitter) {
     for (int index = 0; index < writes.size(); index++) {
-      submitter.accept(writes.get(index), calls.get(index));
+      submitter.accept(writes.get(index), new Call(index));
     }
     writes.clear();
-    calls.clear();
     return firstResponse;
   }
 
   /** Fails the writes that have not started. Only the thread that owns the batch may call it. */
   void refuseWrites(RequestException error) {
     WriteResponses.Builder refusals = WriteResponses.newBuilder();
-    for (Call call : calls) {
-      releaser.releaseWrites(call.requestBytes, call.growth);
-      refusals.addResponses(createRefusal(nodeId, call.sequence, error));
+    for (int index = 0; index < writes.size(); index++) {
+      releaser.releaseWrites(requestByteCounts.getLong(index), growths.get(index));
+      refusals.addResponses(createRefusal(nodeId, sequences.getLong(index), error));
     }
     sink.accept(refusals.build());
   }
@@ -118,11 +123,29 @@ final class WriteBatch {
   }
 
   private void flushResponses() {
-    releaser.releaseWrites(endedRequestBytes, endedGrowth);
-    endedRequestBytes = 0;
-    endedGrowth = MemorySize.ZERO;
-    sink.accept(responses.build());
-    responses.clear();
+    IntArrayList indexes = endedIndexes;
+    List<WriteResponse> responses = endedResponses;
+    endedIndexes = new IntArrayList();
+    endedResponses = new ArrayList<>();
+    long requestBytes = 0;
+    MemorySize growth = MemorySize.ZERO;
+    for (int position = 0; position < indexes.size(); position++) {
+      requestBytes += requestByteCounts.getLong(indexes.getInt(position));
+      growth = growth.plus(growths.get(indexes.getInt(position)));
+    }
+    releaser.releaseWrites(requestBytes, growth);
+    executor.execute(() -> sendResponses(indexes, responses));
     firstResponse.complete(null);
+  }
+
+  private void sendResponses(IntArrayList indexes, List<WriteResponse> responses) {
+    WriteResponses.Builder message = WriteResponses.newBuilder();
+    for (int position = 0; position < indexes.size(); position++) {
+      message.addResponses(
+          responses.get(position).toBuilder()
+              .setSequence(sequences.getLong(indexes.getInt(position)))
+              .setNodeId(nodeId));
+    }
+    sink.accept(message.build());
   }
 }

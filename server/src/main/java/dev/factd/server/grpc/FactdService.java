@@ -200,9 +200,10 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   public StreamObserver<WriteRequests> streamWrites(StreamObserver<WriteResponses> observer) {
     Authorizer.Grant grant = AuthorizationInterceptor.GRANT.get();
     Cancellation cancellation = getCancellation();
+    ConnectionLoop loop = pinConnection();
     return new ResponseStream<>(
             observer,
-            pinConnection(),
+            loop,
             budget,
             (WriteRequests requests) -> requests.getIsProbe() ? 0 : requests.getRequestsCount(),
             WriteResponses::getResponsesCount)
@@ -218,6 +219,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
                                 new AuthorizedNode(node, grant.getCaller()),
                                 requests,
                                 cancellation,
+                                loop,
                                 sink))));
   }
 
@@ -291,6 +293,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
       AuthorizedNode authorizedNode,
       WriteRequests requests,
       Cancellation streamCancellation,
+      ConnectionLoop loop,
       Session.Sink<WriteResponses> sink) {
     WriteResponses refusals = RefusedWrites.findRefusals(requests, node.getNodeId());
     if (refusals != null) {
@@ -305,7 +308,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
             ? streamCancellation
             : () -> streamCancellation.isCancelled() || System.nanoTime() - deadlineNanos >= 0;
     if (requests.getRequestsList().stream().allMatch(authorizedNode::isPermittedEvidenceWrite)) {
-      node.writeEvidence(requests.getRequestsList(), cancellation, sink::sendResponse);
+      node.writeEvidence(requests.getRequestsList(), cancellation, loop, sink::sendResponse);
       return;
     }
     for (WriteRequest request : requests.getRequestsList()) {

@@ -64,6 +64,7 @@ public final class Writer {
           api.writeEvidence(
               requests,
               Cancellation.NONE,
+              Runnable::run,
               responses -> {
                 responses.getResponsesList().stream()
                     .filter(WriteResponse::hasError)

@@ -83,6 +83,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -117,7 +118,10 @@ public final class RecordingNode implements NodeApi {
 
   @Override
   public void writeEvidence(
-      List<WriteRequest> requests, Cancellation cancellation, Consumer<WriteResponses> sink) {
+      List<WriteRequest> requests,
+      Cancellation cancellation,
+      Executor executor,
+      Consumer<WriteResponses> sink) {
     Map<Long, CompletableFuture<WriteResponse>> futuresBySequence = new HashMap<>();
     for (WriteRequest request : requests) {
       var _ =
@@ -130,6 +134,7 @@ public final class RecordingNode implements NodeApi {
     node.writeEvidence(
         requests,
         cancellation,
+        executor,
         responses -> {
           for (WriteResponse response : responses.getResponsesList()) {
             CompletableFuture<WriteResponse> future =

@@ -4,7 +4,6 @@ import static dev.factd.simulation.scenario.Inspections.listAll;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.MethodSource;
 import dev.factd.core.api.Cancellation;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.Definition;
@@ -23,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
