@@ -16,8 +16,7 @@ as each of the source's has. A prefix that is new to a source must be empty, unl
 The receiving node checks first, and names the owner. From feature level 1, the root state checks again when the write applies; below it, a node that lags or runs 0.6.0 still admits the write.
 Two overlapping claims in one log entry both succeed, and each source is then refused the shared keys.
 
-A fact that has read only absent keys is still not held back by a guard: no index finds it, since closures hold hashes. It shows the state from before the snapshot, as behind a source that lags,
-and becomes STALE when its row arrives. A snapshot now deletes the heartbeat at its start, so such a fact that reads the heartbeat is not VALID meanwhile.
+A snapshot now deletes the heartbeat at its start. Facts that have read only absent keys needed [another fix](guard-misses-absent-keys.md).
 
 **Cost.** While any source exists, each change of another client costs up to two lookups in a sorted map. A first start scans the evidence twice more. A manual correction of a mirrored record is refused.
 

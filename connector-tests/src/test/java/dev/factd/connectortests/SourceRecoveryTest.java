@@ -9,7 +9,6 @@ import dev.factd.cli.common.ExitStatus;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.SystemKeys;
-import dev.factd.testsupport.OpenBugException;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -23,7 +22,6 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The source's PostgreSQL is restored, promoted, slow or silent. */
 class SourceRecoveryTest extends SourceFixture {
@@ -142,9 +140,6 @@ class SourceRecoveryTest extends SourceFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no index finds the readers of a prefix's absent keys",
-      withExceptions = OpenBugException.class)
   void guardMakesAReaderOfOnlyAbsentKeysStale() throws Exception {
     createAmounts(1);
     startSource(AMOUNT_TABLE).close();
@@ -166,8 +161,7 @@ class SourceRecoveryTest extends SourceFixture {
         waitForSource();
       }
     }
-    OpenBugException.assertBugIsFixed(
-        () -> assertThat(result.getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE));
+    assertThat(result.getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE);
   }
 
   @Test

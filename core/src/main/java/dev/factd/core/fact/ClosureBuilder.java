@@ -28,6 +28,10 @@ public final class ClosureBuilder implements ClosureView {
     addEncodedEntry(hash, Closure.encodeVersion(version, false));
   }
 
+  public void addAbsentEntry(long hash, long version) {
+    addEncodedEntry(hash, Closure.encodeVersion(version, true));
+  }
+
   public void addEvidence(InputRef input) {
     addEncodedEntry(input.getHash(), Closure.encodeVersion(input.getVersion(), input.isAbsent()));
   }

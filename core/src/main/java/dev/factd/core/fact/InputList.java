@@ -13,7 +13,7 @@ import java.util.List;
  *
  * <ol>
  *   <li>its key as a name of the shard's {@link Dictionary}, its version and kind, and its hash;
- *   <li>the length of the rest, which is 0 unless the input is a commit;
+ *   <li>the length of the rest, which is 0 unless the input has a closure, as a commit does;
  *   <li>the commit's depth, validated revision and listed closure, then the hash and version of
  *       each implied entry.
  * </ol>
@@ -70,6 +70,17 @@ public final class InputList {
   /** Adds an evidence record, or a fact without its closure. */
   public void addKey(InputCursor input, long version, boolean isAbsent) {
     writeHeader(input, version, isAbsent).writeVarint(0);
+  }
+
+  /**
+   * Adds an absent evidence record. {@code closure} has its entry, and the other keys that the read
+   * depends on. None of them has a version above {@code newestRevision}.
+   */
+  public void addAbsentKey(InputCursor input, long version, Closure closure, long newestRevision) {
+    int start = writeHeader(input, version, true).beginBytes();
+    byte[] encoding = closure.toByteString().toByteArray();
+    writer.writeVarint(0).writeVarint(newestRevision).writeRaw(encoding, 0, encoding.length);
+    writer.endBytes(start);
   }
 
   /** Adds the fact {@code input}, of which {@code commit} is a current record. */

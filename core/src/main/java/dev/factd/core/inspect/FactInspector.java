@@ -28,6 +28,7 @@ import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.ScannedFact;
 import dev.factd.protocol.StaleCause;
+import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.VersionedKey;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -162,6 +163,13 @@ public final class FactInspector {
     for (InputRef input : record.getInputs()) {
       names.put(input.getHash(), input.getKeyText());
       response.addDirectInputs(input.toVersionedKey());
+      if (input.isAbsent()) {
+        // See SourceAbsence.
+        for (var owner : evidence.getSystemRecords().listOwners(input.getKeyText())) {
+          String guardKey = SystemKeys.getGuardKey(owner.getKey());
+          names.put(KeyHash.of(KeyHash.EVIDENCE, guardKey), guardKey);
+        }
+      }
     }
     record.addClosureTo(closureBuilder);
     store

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.GuardStatus;
 import dev.factd.protocol.KeyKind;
+import dev.factd.protocol.SourceKeys;
 import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Writer;
@@ -184,6 +185,38 @@ class GuardTest {
           .isZero();
       context.runFor(500);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void guardOfASourceBlocksTheReadersOfAbsentKeys(boolean hasTombstone) {
+    TestCluster context = new TestCluster(1);
+    context.putEvidence(SourceKeys.getOwnerKey("cost/"), 1);
+    if (hasTombstone) {
+      context.putEvidence("cost/1", 1);
+      context.writeChange(Change.newBuilder().setDeleteEvidence("cost/1").build());
+    }
+    context.defineFact("landed", Key.ofEvidence("cost/1"));
+    context.defineFact("quote", Key.ofFact("landed"));
+    context.defineFact("other", Key.ofEvidence("rate"));
+    context.startWorker();
+    context.waitUntilValid("quote");
+    long otherVersion = context.waitUntilValid("other").getVersion();
+
+    // The second guard finds the commits of an early cutoff.
+    for (int index = 0; index < 2; index++) {
+      context.putEvidence(GUARD_KEY, 1);
+
+      assertThat(context.lookupFact(1, "landed").getStatus()).isEqualTo(FACT_STATUS_STALE);
+      assertThat(context.lookupFact(1, "quote").getStatus()).isEqualTo(FACT_STATUS_STALE);
+      context.runFor(2_000);
+      assertThat(context.explainFact("landed").getRepairState())
+          .isEqualTo(REPAIR_STATE_INPUT_GUARDED);
+      endGuard(context);
+      context.waitUntilValid("quote");
+    }
+    assertThat(context.cluster.getHistory().getLeasedKeys()).containsOnlyOnce("landed");
+    assertThat(context.waitUntilValid("other").getVersion()).isEqualTo(otherVersion);
   }
 
   private static void endGuard(TestCluster context) {

@@ -162,19 +162,23 @@ public final class InputResolver {
   private ResolvedInput readEvidence(InputCursor input) {
     long absentVersion = term.evidence().getAbsentVersion();
     RootRecord row = term.evidence().getRecord(input.getHash());
-    // After the read: a guard is visible before any row that a later revision writes under it.
+    long version = row == null ? absentVersion : row.version();
+    // The row of another key with the same hash still has the version that closures compare.
+    ByteString key = UnsafeByteOperations.unsafeWrap(input.getKeyArray(), 0, input.getKeyLength());
+    ByteString value =
+        row == null || row.isDeleted() || !row.key().equals(key) ? null : row.value();
     SystemRecordIndex guards = term.evidence().getSystemRecords();
+    SourceAbsence absence =
+        value == null && guards.hasOwner()
+            ? SourceAbsence.readGuards(term.evidence(), input.toRef().withVersion(version, true))
+            : null;
+    // After the reads: a guard is visible before any row that a later revision writes under it.
     if (guards.hasGuard() && guards.findGuardedPrefix(input.toRef().getKeyText()) != null) {
       throw new GuardedInputException();
     }
-    if (row == null) {
-      return resolved.setEvidence(input, absentVersion, 0, null);
-    }
-    // The row of another key with the same hash still has the version that closures compare.
-    ByteString key = UnsafeByteOperations.unsafeWrap(input.getKeyArray(), 0, input.getKeyLength());
-    boolean isAbsent = row.isDeleted() || !row.key().equals(key);
-    return resolved.setEvidence(
-        input, row.version(), row.valueVersion(), isAbsent ? null : row.value());
+    return resolved
+        .setEvidence(input, version, row == null ? 0 : row.valueVersion(), value)
+        .setAbsence(absence);
   }
 
   /** Caches a commit from {@code message}. A missing segment makes the copy not current. */

@@ -24,6 +24,7 @@ public final class ResolvedInput {
   private boolean isAbsent;
   private ByteString evidenceValue = ByteString.EMPTY;
   private @Nullable RecordView fact;
+  private @Nullable SourceAbsence absence;
 
   ResolvedInput setEvidence(
       InputCursor input, long rowVersion, long rowValueVersion, @Nullable ByteString value) {
@@ -33,6 +34,13 @@ public final class ResolvedInput {
     isAbsent = value == null;
     evidenceValue = value == null ? ByteString.EMPTY : value;
     fact = null;
+    absence = null;
+    return this;
+  }
+
+  /** Call after {@link #setEvidence}, with null unless a source owns the absent key. */
+  ResolvedInput setAbsence(@Nullable SourceAbsence sourceAbsence) {
+    absence = sourceAbsence;
     return this;
   }
 
@@ -48,7 +56,9 @@ public final class ResolvedInput {
   }
 
   public void addTo(ClosureBuilder closure) {
-    if (fact == null) {
+    if (absence != null) {
+      closure.addClosure(absence.closure());
+    } else if (fact == null) {
       closure.addEvidence(key.toRef().withVersion(version, isAbsent));
     } else {
       fact.addClosureTo(closure);
@@ -56,7 +66,9 @@ public final class ResolvedInput {
   }
 
   public void addTo(InputList inputs) {
-    if (fact == null) {
+    if (absence != null) {
+      inputs.addAbsentKey(key, version, absence.closure(), absence.newestRevision());
+    } else if (fact == null) {
       inputs.addKey(key, version, isAbsent);
     } else {
       inputs.addCommit(key, fact);
