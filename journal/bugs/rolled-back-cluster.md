@@ -33,8 +33,8 @@ also records where its predecessor ended.
 the client's position in their own history, passed barriers with the voters, and forwarded lookups to them. Barrier messages now carry
 the term id too, and a node ignores those of another history. It then passes no barrier, and its status says why.
 
-**Limits.** The position covers the root log only. If the copies were taken in a term that lasted until the rollback, and only first
-definitions and commits followed them, no client notices. A snapshot that includes the leader's memory continues its term, and is
+**Limits.** The position covers the root log only, so first
+definitions and commits needed [another fix](rollback-of-first-definitions.md). A snapshot that includes the leader's memory continues its term, and is
 refused only until it passes the client's revision. An answer that another node has computed can be a few revisions ahead of the
 position that accompanies it, until the client's next response or poll.
 

@@ -16,6 +16,7 @@ import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
+import dev.factd.protocol.Condition;
 import dev.factd.protocol.DefineResponse;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.ErrorCode;
@@ -285,6 +286,14 @@ final class ClientWrites {
   CompletableFuture<Long> createRequestId() {
     return appendInternalWrite(WriteRequest.getDefaultInstance())
         .thenApply(WriteResponse::getRevision);
+  }
+
+  /** Logs a write without changes. Unlike an empty one, it does not wait for the backlog. */
+  CompletableFuture<WriteResponse> logRevision() {
+    return appendInternalWrite(
+        WriteRequest.newBuilder()
+            .addConditions(Condition.newBuilder().setKey(SystemKeys.PREFIX))
+            .build());
   }
 
   /** Logs a write of this node without a hold. It bypasses the queue and the memory limits. */

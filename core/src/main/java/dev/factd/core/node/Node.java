@@ -83,6 +83,7 @@ public final class Node implements NodeApi {
   private final DefinitionLimits definitionLimits;
   private final MemoryLimits memoryLimits;
   private final ClientWrites writes;
+  private final ShardWriteMarker shardWrites;
   private final SubscriptionCalls subscriptions;
   private final InspectionCalls inspections;
   private final FunctionCalls functions;
@@ -101,6 +102,7 @@ public final class Node implements NodeApi {
     this.definitionLimits = new DefinitionLimits(member, calls);
     this.memoryLimits = new MemoryLimits(member.getMemoryAdmission(), member.getEvidence());
     this.writes = new ClientWrites(member, calls, admission, clientId);
+    this.shardWrites = new ShardWriteMarker(member, writes::logRevision);
     this.subscriptions = new SubscriptionCalls(member, calls, writes);
     this.inspections = new InspectionCalls(member, calls);
     this.functions = new FunctionCalls(member, calls);
@@ -126,6 +128,7 @@ public final class Node implements NodeApi {
   /** Opens the replicas in the background. Call it once, before any other method. */
   public void start() {
     member.loop.execute(member::start);
+    member.loop.execute(shardWrites::checkCommits);
   }
 
   /** Returns the first revision after the last recovery or restore, or 0. */
@@ -230,7 +233,12 @@ public final class Node implements NodeApi {
   @Override
   public CompletableFuture<DefineResponse> define(
       DefineRequest request, Cancellation cancellation) {
-    return defineFacts(request, true, cancellation);
+    CompletableFuture<DefineResponse> result = new CompletableFuture<>();
+    Handlers.runHandler(
+        () -> defineFacts(request, true, cancellation).thenCompose(shardWrites::markWrite),
+        () -> {},
+        result);
+    return result;
   }
 
   private CompletableFuture<DefineResponse> defineFacts(

@@ -207,7 +207,9 @@ class HashCollisionTest {
     CompletableFuture<WriteResponse> response =
         api.write(context.writer.assignWriteId(createRedefinition()));
     context.runFor(100);
-    context.defineFact(FIRST_KEY);
+    // The define commits in its shard. Its response waits for the root log too.
+    context.startDefine(0, FIRST_KEY);
+    context.runFor(100);
     context.healNetwork();
 
     assertThatThrownBy(() -> context.waitFor(response)).hasMessageContaining("same 64-bit hash");

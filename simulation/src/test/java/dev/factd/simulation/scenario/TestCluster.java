@@ -267,6 +267,14 @@ final class TestCluster implements AutoCloseable {
         api -> api.define(DefineRequest.newBuilder().addDefinitions(definition).build()));
   }
 
+  /** Sends a define to a node, and does not wait for the revision that follows it. */
+  void startDefine(int nodeId, String key, Key... inputs) {
+    Definition definition =
+        catalog.createDefinition(key, createProgram(Integer.MAX_VALUE, 1, inputs), List.of());
+    catalog.addInitialDefinition(definition);
+    var _ = getApi(nodeId).define(DefineRequest.newBuilder().addDefinitions(definition).build());
+  }
+
   /** Returns a request that defines facts without inputs, and adds them to the catalog. */
   DefineRequest createDefineRequest(List<String> keys) {
     DefineRequest.Builder request = DefineRequest.newBuilder();

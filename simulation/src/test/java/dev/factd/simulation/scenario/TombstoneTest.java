@@ -128,7 +128,8 @@ class TombstoneTest {
       context.runFor(100);
 
       context.network.setSendDelay(1, 200 * MILLISECOND);
-      context.defineFact(context.findKey("total", 0), Key.ofEvidence("rate"), Key.ofFact(remote));
+      context.startDefine(
+          SHARD_LEADER, context.findKey("total", 0), Key.ofEvidence("rate"), Key.ofFact(remote));
       context.runFor(50);
       context.writeChange(DELETE_RATE);
       context.runFor(80);

@@ -54,9 +54,6 @@ class RolledBackClusterTest {
   }
 
   @ConcurrentTest
-  @ExpectedToFail(
-      value = "a client's position covers only the root log",
-      withExceptions = OpenBugException.class)
   void runningClientIsRefusedAfterARollbackOfAFirstDefinition() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 1, "--shards=1")) {
       LocalNode node = cluster.getProcesses().getNode(0);
@@ -69,9 +66,8 @@ class RolledBackClusterTest {
       node.restart();
       cluster.getProcesses().waitUntilReady(Fixtures.TIMEOUT);
 
-      Throwable error =
-          catchThrowable(() -> client.withTimeout(Duration.ofSeconds(20)).lookup("quote"));
-      assertBugIsFixed(() -> assertThat(error).isInstanceOf(FactdException.class));
+      FactdClient view = client.withTimeout(Duration.ofSeconds(1));
+      assertRefused(() -> view.lookup("quote"), "history lacks revision");
     }
   }
 
