@@ -25,7 +25,7 @@ The fix stays, because the alternative loses acknowledged writes with one zone. 
 **What remains.**
 
 - Voters change one at a time, so a group has four for a moment, two of them in one zone.
-- A move that separates two replicas on one machine is made even if the majority changes its zone, since machines fail more often.
+- A move that separated two replicas on one machine could change the majority's zone, until a [later fix](move-shifts-majority-between-zones.md).
 - A raise from one replica to three places them on the nodes that exist.
 - A root leader of 0.6.0 raises the count again, until the upgrade has reached it.
 

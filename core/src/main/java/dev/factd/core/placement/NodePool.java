@@ -2,6 +2,7 @@ package dev.factd.core.placement;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Placement;
 import dev.factd.protocol.NodeInfo;
@@ -15,11 +16,11 @@ import java.util.stream.Collectors;
 
 /** The nodes of one planning pass: which must lose their replicas, and which may get more. */
 final class NodePool {
-  // One pair in a zone outweighs all 15 pairs of 6 replicas on a machine, and one of those a new
-  // critical domain.
+  // One pair in a zone outweighs all 15 pairs of 6 replicas on a machine, and a new critical domain
+  // outweighs all pairs.
   private static final int ZONE_COLLISION_COST = 32;
   private static final int MACHINE_COLLISION_COST = 2;
-  private static final int CRITICAL_DOMAIN_COST = 1;
+  private static final int CRITICAL_DOMAIN_COST = 1024;
 
   /** A zone if {@code machine} is empty, and otherwise a machine in it. */
   record Domain(String zone, String machine) {}
@@ -95,8 +96,8 @@ final class NodePool {
   }
 
   /**
-   * Returns a cost for the pairs of {@code members} that share a zone or a machine label. Of two
-   * groups with the same pairs, one costs more if it needs a domain that the shards can lose.
+   * Returns a cost for the pairs of {@code members} that share a zone or a machine label. A group
+   * costs more than any other for each domain that it needs, and that the shards can lose.
    */
   int computeCollisionCost(List<Integer> members) {
     int cost = 0;
@@ -108,9 +109,11 @@ final class NodePool {
         cost += isSameLabel(node.getMachine(), other.getMachine()) ? MACHINE_COLLISION_COST : 0;
       }
     }
-    return cost == 0 || criticalDomains.containsAll(findCriticalDomains(members))
-        ? cost
-        : cost + CRITICAL_DOMAIN_COST;
+    return cost == 0
+        ? 0
+        : cost
+            + CRITICAL_DOMAIN_COST
+                * Sets.difference(findCriticalDomains(members), criticalDomains).size();
   }
 
   private NodeInfo getNode(int nodeId) {

@@ -55,6 +55,25 @@ class FailureDomainTest {
     }
   }
 
+  /** Two replicas of each shard share a machine in zone a, so the cluster can lose zone b. */
+  @ParameterizedTest
+  @ValueSource(strings = {"aabb", "aabbb", "aabba"})
+  void separationOfTwoReplicasOnOneMachineKeepsTheirZone(String zones) {
+    List<NodeInfo> nodes =
+        IntStream.range(0, zones.length())
+            .mapToObj(id -> createNode(id, zones.substring(id, id + 1), "m" + Math.max(id, 1)))
+            .toList();
+    ClusterLayout layout = InitialLayout.createLayout(nodes.subList(0, 3), 6, 3, 0);
+
+    for (NodeInfo node : nodes.subList(3, nodes.size())) {
+      layout = computeFinalLayout(addNode(layout, node));
+      assertThat(findCriticalLabels(layout, zones)).containsExactly('a');
+    }
+
+    // A second machine in zone a separates them.
+    assertThat(findCriticalLabels(layout, "11234").isEmpty()).isEqualTo(zones.endsWith("a"));
+  }
+
   @Test
   void storedLayoutWithAMajorityInOneZoneIsCorrected() {
     ClusterLayout stored =

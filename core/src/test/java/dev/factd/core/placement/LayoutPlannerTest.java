@@ -238,10 +238,21 @@ class LayoutPlannerTest {
         labeled = addNode(labeled, createNode(id, zones.getLast(), machines.getLast()));
       }
       List<List<Integer>> groups = listGroups(planUntilStable(labeled, Map.of()));
+      // If one of two zones has every majority, no machine of the other may take a second replica.
+      Set<String> medianZones =
+          groups.stream()
+              .map(group -> group.stream().map(zones::get).sorted().toList().get(group.size() / 2))
+              .collect(Collectors.toSet());
+      String majorityZone = medianZones.iterator().next();
+      boolean needsSharedMachine =
+          Set.copyOf(zones).size() == 2
+              && medianZones.size() == 1
+              && machines.stream().filter(name -> name.startsWith(majorityZone)).distinct().count()
+                  == 1;
       boolean needsThreeVoters =
           nodeCount < 5
               || favorsThreeVoters(zones, groups.getFirst())
-              || favorsThreeVoters(machines, groups.getFirst());
+              || (!needsSharedMachine && favorsThreeVoters(machines, groups.getFirst()));
       assertThat(groups.getFirst()).as("seed %d", seed).hasSize(needsThreeVoters ? 3 : 5);
       assertThat(groups.subList(1, groups.size())).allMatch(group -> group.size() == 3);
       for (List<Integer> group : groups) {
@@ -251,7 +262,10 @@ class LayoutPlannerTest {
             .hasSize(Math.min(group.size(), Set.copyOf(zones).size()));
         assertThat(group.stream().map(machines::get).distinct())
             .as("machines with seed %d", seed)
-            .hasSize(Math.min(group.size(), Set.copyOf(machines).size()));
+            .hasSize(
+                Math.min(
+                    needsSharedMachine ? 1 + group.size() / 2 : group.size(),
+                    Set.copyOf(machines).size()));
       }
     }
   }
