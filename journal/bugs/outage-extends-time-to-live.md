@@ -7,6 +7,6 @@
 **Fix.** An entry that arrives over 500 ms later than the same leader's previous entry predicts counts from the predicted time.
 Always keeping the later clock was rejected: drift would accumulate, and a node whose clock is ahead of a later leader's would expire new records early.
 
-**Cost and limits.** The prediction allows 1% for drift, so that part of the time between two entries is lost. By reading, an outage that delays a term's first entry is still not counted.
+**Cost and limits.** The prediction allows 1% for drift, so that part of the time between two entries is lost. An outage that delays a term's first entry needed [another fix](late-first-entry-extends-time-to-live.md).
 
 **Test.** `ExpiryTest.outageOfTheMajorityCountsTowardATimeToLive`.

@@ -20,8 +20,8 @@
 | Store log-clock times | That clock loses time at each election, and rows and commits would need a new format. |
 | Only the node's own barrier times | They need no wall clock, but every restart would withhold all older values. |
 
-**Left.** An age that counts from the commit is still too low if that node's clock was ahead of the others. A step while all nodes are stopped is seen only as far as
-it puts the clock before the last entry. On a node whose clock is behind, the age lacks the last entry's delivery time.
+**Left.** Clocks that differ needed [another fix](stale-age-under-skewed-clocks.md). A step while all nodes are stopped is seen only as far as
+it puts the clock before the last entry.
 
 **Cost.** `commit_time_ms` is earlier by about a barrier, or by up to 100 ms for an early cutoff on an idle node. Under a feed that starts after a step, the age of an older
 commit is too high by the step. The snapshot's header has up to 16 steps, which 0.6.0 ignores.

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
  * Runs on the node loop.
  */
 final class EvidenceFeed {
+  private static final int ENTRY_AGE_FEATURE_LEVEL = 1;
   private static final int MAX_RETAINED_COUNT = 4096;
   // A decoded entry can be ten times as large as its payload, and a replay receives many at once.
   // An entry stays decoded if it is within either limit. The second covers a batch of a replay.
@@ -80,7 +81,7 @@ final class EvidenceFeed {
   // Invariant: state.table.getRevision() <= receivedRevision. Any thread may read it.
   private volatile long receivedRevision;
   private long knownStableRevision;
-  private LogClock clock;
+  private final ReceivedClock clock;
 
   // Empty, or the voters of a committed configuration as of receivedRevision or later. The
   // source of an entry also supplies them.
@@ -92,7 +93,7 @@ final class EvidenceFeed {
     this.loop = loop;
     this.budgets = budgets;
     this.applier = applier;
-    clock = new LogClock(0, 0, loop.getNanoTime());
+    clock = new ReceivedClock(loop.getNanoTime());
   }
 
   /** Takes the committed voters as of {@code logIndex}, unless the feed has a later entry. */
@@ -111,7 +112,7 @@ final class EvidenceFeed {
   }
 
   /** Returns the clock that continues from the last received entry. */
-  LogClock getClock() {
+  ReceivedClock getClock() {
     return clock;
   }
 
@@ -143,11 +144,7 @@ final class EvidenceFeed {
     retained.add(new Link(receivedRevision, entry, loop.getNanoTime()));
     receivedRevision = entry.getRevision();
     voters = List.of();
-    // A term's first entry has its id. That leader's clock may be behind the previous one's.
-    clock =
-        decoded.getTermId() == 0
-            ? clock.advanceTo(decoded.getClockMs(), decoded.getWallClockMs(), loop.getNanoTime())
-            : new LogClock(decoded.getClockMs(), decoded.getWallClockMs(), loop.getNanoTime());
+    clock.receiveEntry(complete, loop.getNanoTime());
     learnStableRevision(decoded.getStableRevision());
     retainedBytes += entry.getPayload().size();
     while (retained.size() > MAX_RETAINED_COUNT || retainedBytes > budgets.getMaxFeedBytes()) {
@@ -169,11 +166,11 @@ final class EvidenceFeed {
     unstableBytes = unstable.stream().mapToLong(kept -> kept.entry().getPayload().size()).sum();
     if (revision > receivedRevision) {
       receivedRevision = revision;
-      clock =
+      clock.skipTo(
           new LogClock(
               state.table.getClockMillis(),
               state.table.getTimes().getWallClockMillis(),
-              loop.getNanoTime());
+              loop.getNanoTime()));
       voters = List.of();
       retained.clear();
       retainedBytes = 0;
@@ -201,6 +198,9 @@ final class EvidenceFeed {
       sync.getEntriesList().forEach(this::receiveEntry);
       voters = sync.getCommittedVotersList();
     }
+    if (sync.getReceivedRevision() == receivedRevision && sync.getReceivedAgeNanos() > 0) {
+      clock.learnStampNanos(loop.getNanoTime() - sync.getReceivedAgeNanos());
+    }
   }
 
   /**
@@ -211,6 +211,9 @@ final class EvidenceFeed {
     sync.setReceivedRevision(receivedRevision)
         .setStableRevision(state.table.getRevision())
         .setStableTermId(state.termHistory.getPosition().termId());
+    if (state.layout.getFeatureLevel() >= ENTRY_AGE_FEATURE_LEVEL) {
+      sync.setReceivedAgeNanos(loop.getNanoTime() - clock.getStampNanos());
+    }
     Peer peer = getPeer(peerId);
     if (peer.receivedRevision >= receivedRevision
         || retained.isEmpty()
@@ -284,6 +287,9 @@ final class EvidenceFeed {
       applier.applyStableEntry(
           next.entry().getRevision(),
           next.hasWrites() ? next.decoded() : decodeEntry(next.entry()));
+    }
+    if (state.table.getRevision() == receivedRevision) {
+      state.table.getTimes().learnStampNanos(clock.getStampNanos());
     }
   }
 

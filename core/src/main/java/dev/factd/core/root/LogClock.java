@@ -33,6 +33,10 @@ record LogClock(long millis, long wallClockMillis, long receivedNanos) {
     return millis + TimeUnit.NANOSECONDS.toMillis(nowNanos - receivedNanos);
   }
 
+  long getNanosAt(long clockMillis) {
+    return receivedNanos + TimeUnit.MILLISECONDS.toNanos(clockMillis - millis);
+  }
+
   /** Only wall clocks can measure the time between the entry and the start of this node. */
   LogClock addDowntime(long nowNanos, long nowWallClockMillis) {
     long elapsedMillis = wallClockMillis > 0 ? nowWallClockMillis - wallClockMillis : 0;

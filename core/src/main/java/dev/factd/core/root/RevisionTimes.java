@@ -26,15 +26,22 @@ public final class RevisionTimes {
    * @param offsetMillis the highest difference of the wall clock and log clock since the last step
    * @param appliedMillis the later of {@code wallClockMillis} and this node's wall clock
    * @param appliedNanos this node's monotonic time at {@code appliedMillis}
+   * @param stampNanos a monotonic time at which the root leader had read {@code wallClockMillis}
    */
   private record State(
       long wallClockMillis,
       long offsetMillis,
       List<ClockStep> steps,
       long appliedMillis,
-      long appliedNanos) {}
+      long appliedNanos,
+      long stampNanos) {
+    /** Returns a time that the root leader's wall clock had reached at {@code nanos}. */
+    long getLeaderMillis(long nanos) {
+      return wallClockMillis + TimeUnit.NANOSECONDS.toMillis(Math.max(0, nanos - stampNanos));
+    }
+  }
 
-  private volatile State state = new State(0, 0, List.of(), 0, 0);
+  private volatile State state = new State(0, 0, List.of(), 0, 0, 0);
 
   // Null outside a node.
   private @Nullable EventLoop loop;
@@ -83,7 +90,23 @@ public final class RevisionTimes {
   private void setState(long wallClockMillis, long offsetMillis, List<ClockStep> steps) {
     long appliedNanos = loop == null ? 0 : loop.getNanoTime();
     long appliedMillis = loop == null ? 0 : Math.max(wallClockMillis, loop.getWallClockMillis());
-    state = new State(wallClockMillis, offsetMillis, steps, appliedMillis, appliedNanos);
+    state =
+        new State(wallClockMillis, offsetMillis, steps, appliedMillis, appliedNanos, appliedNanos);
+  }
+
+  /** The last revision had been stamped at {@code stampNanos}. */
+  void learnStampNanos(long stampNanos) {
+    State last = state;
+    if (stampNanos - last.stampNanos < 0) {
+      state =
+          new State(
+              last.wallClockMillis,
+              last.offsetMillis,
+              last.steps,
+              last.appliedMillis,
+              last.appliedNanos,
+              stampNanos);
+    }
   }
 
   /** The table has every revision that was stable at {@code nanos}, the start of a barrier. */
@@ -93,7 +116,8 @@ public final class RevisionTimes {
 
   /**
    * Returns a wall-clock time, at most {@code nowMillis}, before which no change was acknowledged
-   * that a later read of the table misses.
+   * that a later read of the table misses. It is not ahead of the root leader's clock, from which
+   * all ages count.
    */
   public long getConfirmedMillis(long nowMillis) {
     if (loop == null) {
@@ -101,7 +125,11 @@ public final class RevisionTimes {
     }
     long startNanos = confirmedNanos;
     long barrierMillis = nowMillis - Math.ceilDiv(loop.getNanoTime() - startNanos, 1_000_000);
-    return Math.min(nowMillis, Math.max(barrierMillis, state.wallClockMillis));
+    State current = state;
+    if (current.wallClockMillis > 0) {
+      barrierMillis = Math.min(barrierMillis, current.getLeaderMillis(startNanos));
+    }
+    return Math.min(nowMillis, Math.max(barrierMillis, current.wallClockMillis));
   }
 
   /**
@@ -113,8 +141,10 @@ public final class RevisionTimes {
     long endMillis = nowMillis;
     if (loop != null && current.appliedMillis > 0) {
       // This node's wall clock may be behind the root leader's, or may have stepped back since.
-      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - current.appliedNanos);
+      long nowNanos = loop.getNanoTime();
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - current.appliedNanos);
       endMillis = Math.max(nowMillis, current.appliedMillis + elapsedMillis);
+      endMillis = Math.max(endMillis, current.getLeaderMillis(nowNanos));
     }
     for (ClockStep step : current.steps) {
       endMillis += step.getRevision() > revision ? step.getStepMs() : 0;

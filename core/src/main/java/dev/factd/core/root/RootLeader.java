@@ -67,6 +67,9 @@ final class RootLeader {
   private long batchNanos;
   // The difference of the last entry's two stamps.
   private long loggedOffsetMillis;
+  // A follower that gets writes must know that the first entry has committed, or it could not tell
+  // how late they are. See ReceivedClock.
+  private boolean isFirstEntryInFlight;
   private boolean isFlushing;
   private boolean isStopped;
 
@@ -122,6 +125,7 @@ final class RootLeader {
 
   /** {@code next} must have no writes. */
   void appendEntry(RootEntry next) {
+    isFirstEntryInFlight |= next.getTermId() != 0;
     appendEntry(next, List.of());
   }
 
@@ -160,6 +164,7 @@ final class RootLeader {
   }
 
   void onEntryCommitted(int payloadBytes) {
+    isFirstEntryInFlight = false;
     entriesInFlight--;
     bytesInFlight -= payloadBytes;
     queueFlush();
@@ -228,6 +233,7 @@ final class RootLeader {
   private void queueFlush() {
     if (!flush.isPending()
         && !isFlushing
+        && !isFirstEntryInFlight
         && !(unsentGroups.isEmpty() && backlog.isEmpty())
         && entriesInFlight < MAX_ENTRIES_IN_FLIGHT
         && bytesInFlight < pacing.getRootWindowBytes()) {

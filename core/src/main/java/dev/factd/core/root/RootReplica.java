@@ -377,15 +377,16 @@ public final class RootReplica implements StateMachine {
 
   @Override
   public void onLeaderStart(long term) {
+    long termId = termIds.nextLong(1, Long.MAX_VALUE);
+    long now = loop.getNanoTime();
     LogClock clock =
         startupExpiry.isClockCurrent()
-            ? feed.getClock()
-            : feed.getClock().addDowntime(loop.getNanoTime(), loop.getWallClockMillis());
+            ? feed.getClock().startTerm(termId, now)
+            : feed.getClock().startTermAfterDowntime(termId, now, loop.getWallClockMillis());
     leader = new RootLeader(term, getGroup(), loop, state, barrier.getPacing(), clock);
     leaderStartRevision = feed.getReceivedRevision();
     leaderTicker.startTerm(state.table.getDroppedThrough());
-    RootEntry.Builder firstEntry =
-        RootEntry.newBuilder().setTermId(termIds.nextLong(1, Long.MAX_VALUE));
+    RootEntry.Builder firstEntry = RootEntry.newBuilder().setTermId(termId);
     if (state.layout.getGeneration() == 0) {
       firstEntry.setLayout(initialLayout.toBuilder().setClusterUid(foundingUid));
     }

@@ -10,6 +10,7 @@ import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Writer;
+import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.model.Key;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,6 +149,50 @@ class ExpiryTest {
       context.network.dropMessages(TestCluster.matchNode(2));
       context.electLeader(ROOT_GROUP, 0);
       context.healNetwork();
+
+      assertThat(waitForExpiry(context) - startMillis).isBetween(30_000L, 31_200L);
+    }
+  }
+
+  /** The followers store the entry, and its leader gets no acknowledgement. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outageThatDelaysTheFirstEntryOfATermCountsTowardATimeToLive(boolean isLeaderLost) {
+    try (TestCluster context = new TestCluster(1)) {
+      long startMillis = getTimeMillis(context);
+      context.writeChange(createPut(1, 30_000));
+      context.runFor(100);
+      Replica leader = context.getReplica(1, ROOT_GROUP);
+      long lastIndex = leader.getLastPosition().index();
+      leader.startElection();
+      // Raft's own entry precedes it.
+      context.waitUntil(() -> leader.getLastPosition().index() == lastIndex + 2);
+      context.network.dropMessages(
+          (_, receiverId, channel) -> receiverId == 1 && channel == ROOT_GROUP);
+      var _ = context.getApi(1).write(context.createWrite(Writer.createPut("fee", 1)));
+      context.runFor(50);
+
+      context.network.dropMessages((_, _, _) -> true);
+      context.runFor(20_000);
+      context.network.dropMessages(TestCluster.matchNode(isLeaderLost ? 1 : 2));
+      context.electLeader(ROOT_GROUP, isLeaderLost ? 0 : 1);
+      context.healNetwork();
+
+      assertThat(waitForExpiry(context) - startMillis).isBetween(30_000L, 31_200L);
+    }
+  }
+
+  @Test
+  void timeBeforeTheRestartOfTheNextLeaderCountsTowardATimeToLive() {
+    try (TestCluster context = new TestCluster(1)) {
+      long startMillis = getTimeMillis(context);
+      context.writeChange(createPut(1, 30_000));
+      context.runFor(20_000);
+
+      context.cluster.crashNode(1);
+      context.cluster.startNode(1);
+      context.waitUntilReady(1);
+      context.electLeader(ROOT_GROUP, 1);
 
       assertThat(waitForExpiry(context) - startMillis).isBetween(30_000L, 31_200L);
     }

@@ -1,31 +1,47 @@
 package dev.factd.simulation.scenario;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.FactStatus;
-import dev.factd.testsupport.OpenBugException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** An age that counts from a commit compares the wall clocks of two shard leaders. */
+/** An age does not depend on the difference between the wall clocks of two nodes. */
 class SkewedStaleAgeTest {
   private static final long STALE_MILLIS = 70_000;
 
-  @Test
-  void ageIsAnUpperBoundWithEqualClocks() {
-    assertThat(measureAgeMillis(0)).isGreaterThanOrEqualTo(STALE_MILLIS);
+  @ParameterizedTest
+  @ValueSource(longs = {0, 30_000, -30_000})
+  void ageIsAnUpperBoundAfterACommitOnANodeWhoseClockIsSkewed(long skewMillis) {
+    assertThat(measureAgeMillis(skewMillis))
+        .isBetween(STALE_MILLIS, STALE_MILLIS + Math.max(0, -skewMillis) + 1_000);
   }
 
+  /** The node replays the last revision long after its stamp. */
   @Test
-  @ExpectedToFail(
-      value = "the time of a commit is that of its leader's wall clock",
-      withExceptions = OpenBugException.class)
-  void ageIsAnUpperBoundAfterACommitOnANodeWhoseClockIsAhead() {
-    long ageMillis = measureAgeMillis(30_000);
+  void ageIsAnUpperBoundOnARestartedNodeWhoseClockIsBehind() {
+    TestCluster context = new TestCluster(1);
+    context.defineQuote();
+    commitQuote(context);
+    context.putEvidence("rate", 2);
+    context.runFor(STALE_MILLIS);
 
-    assertBugIsFixed(() -> assertThat(ageMillis).isGreaterThanOrEqualTo(STALE_MILLIS));
+    context.cluster.crashNode(1);
+    context.cluster.startNode(1);
+    context.cluster.getNode(1).getProcess().setWallClockSkewMillis(-30_000);
+    context.waitUntilReady(1);
+    context.electLeader(TestCluster.SHARD_GROUP, 1);
+
+    assertThat(context.explainFact("quote").getStaleAgeMs())
+        .isBetween(STALE_MILLIS, STALE_MILLIS + 5_000);
+  }
+
+  private static void commitQuote(TestCluster context) {
+    ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+    worker.commitJob(worker.takeJob());
+    worker.close();
   }
 
   /** The second change makes the cluster forget the time of the first. */
@@ -37,9 +53,7 @@ class SkewedStaleAgeTest {
         .getProcess()
         .setWallClockSkewMillis(skewMillis);
     context.defineQuote();
-    ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
-    worker.commitJob(worker.takeJob());
-    worker.close();
+    commitQuote(context);
     context.electLeader(TestCluster.SHARD_GROUP, 1);
     context.putEvidence("rate", 2);
     context.runFor(STALE_MILLIS);
@@ -47,7 +61,6 @@ class SkewedStaleAgeTest {
 
     ExplainResponse explanation = context.explainFact("quote");
     assertThat(explanation.getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE);
-    // A value without an age is withheld.
-    return explanation.hasStaleAgeMs() ? explanation.getStaleAgeMs() : Long.MAX_VALUE;
+    return explanation.getStaleAgeMs();
   }
 }
