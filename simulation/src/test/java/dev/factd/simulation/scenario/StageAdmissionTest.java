@@ -108,8 +108,12 @@ class StageAdmissionTest {
     WriteRequest publication = uploadStage(1, 1);
 
     // The replacement is logged first, and applies after the node has read the part.
+    context.network.holdMessages((_, _, channel) -> channel == TestCluster.ROOT_GROUP);
     CompletableFuture<WriteResponse> replacement = getApi(0).write(createPart(1, 0, "other/"));
-    WriteResponse response = write(0, publication);
+    CompletableFuture<WriteResponse> pending = getApi(0).write(publication);
+    context.runFor(50);
+    context.healNetwork();
+    WriteResponse response = context.waitFor(pending);
 
     assertThat(replacement.join().getRevision()).isLessThanOrEqualTo(response.getRevision());
     assertThat(response.getOutcome()).isEqualTo(WRITE_OUTCOME_INVALID_STAGE);
