@@ -12,6 +12,7 @@ import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.consensus.RaftSettings;
 import dev.factd.simulation.consensus.Replica;
+import dev.factd.testsupport.OpenBugException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 1 and 0 get empty or old disks, one after the other, while node 2 is demoted. */
 class DiskReplacementTest {
@@ -128,17 +130,9 @@ class DiskReplacementTest {
   @ValueSource(booleans = {false, true})
   void oldDiskIsNotReadyUntilItMatchesAnotherVoter(boolean isCurrentVoterRunning) {
     try (TestCluster context = TestCluster.startReadyNodes(1, 9, 9)) {
-      Topology topology = context.getStatus(0).getTopology();
-      int shard =
-          IntStream.range(0, 9)
-              .filter(
-                  index ->
-                      Collections.disjoint(
-                          topology.getShards(index).getReplicasList(),
-                          topology.getRootVotersList()))
-              .findFirst()
-              .orElseThrow();
-      List<Integer> replicas = topology.getShards(shard).getReplicasList();
+      int shard = findShardWithoutRootVoter(context);
+      List<Integer> replicas =
+          context.getStatus(0).getTopology().getShards(shard).getReplicasList();
       Disk oldDisk = createDisk(context, replicas.get(1), true);
       context.cluster.crashNode(replicas.get(2));
       context.defineFact(context.findKey("fact/", shard));
@@ -157,6 +151,57 @@ class DiskReplacementTest {
       replicas.forEach(context.cluster::startNode);
       replicas.forEach(context::waitUntilReady);
     }
+  }
+
+  /** The next test has the same disks and messages, apart from those of the dead node. */
+  @Test
+  void currentDiskIsReadyBesideADeadLeader() {
+    assertThat(isReadyBesideADeadLeader(false)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no running node knows of the entry, so the copy equals a current disk",
+      withExceptions = OpenBugException.class)
+  void oldDiskIsNotReadyIfOnlyADeadLeaderHasNewerEntries() {
+    boolean isReady = isReadyBesideADeadLeader(true);
+
+    OpenBugException.assertBugIsFixed(() -> assertThat(isReady).isFalse());
+  }
+
+  /** One follower is cut off while the leader fails, and the other restarts on a recent copy. */
+  private static boolean isReadyBesideADeadLeader(boolean hasLaterDefinition) {
+    TestCluster context = TestCluster.startReadyNodes(1, 9, 9);
+    int shard = findShardWithoutRootVoter(context);
+    int groupId = shard + 1;
+    List<Integer> replicas = context.getStatus(0).getTopology().getShards(shard).getReplicasList();
+    context.electLeader(groupId, replicas.get(0));
+    context.runFor(1_000);
+    Disk copy = createDisk(context, replicas.get(1), true);
+    context.network.dropMessages(matchNode(replicas.get(2), groupId));
+    if (hasLaterDefinition) {
+      context.defineFact(context.findKey("fact/", shard));
+    }
+    context.cluster.crashNode(replicas.get(0));
+    context.restartWithDisk(replicas.get(1), copy);
+    context.healNetwork();
+
+    context.runFor(30_000);
+
+    // The shard itself waits in both cases.
+    assertThat(replicas.subList(1, 3)).noneMatch(id -> context.getReplica(id, groupId).isLeader());
+    return context.getStatus(replicas.get(1)).getIsReady();
+  }
+
+  private static int findShardWithoutRootVoter(TestCluster context) {
+    Topology topology = context.getStatus(0).getTopology();
+    return IntStream.range(0, topology.getShardsCount())
+        .filter(
+            shard ->
+                Collections.disjoint(
+                    topology.getShards(shard).getReplicasList(), topology.getRootVotersList()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static TestCluster startCluster() {
