@@ -39,7 +39,6 @@ import dev.factd.cli.status.StatusCommand;
 import dev.factd.cli.transfer.ExportCommand;
 import dev.factd.cli.transfer.ImportCommand;
 import dev.factd.server.ServerCommand;
-import dev.factd.transport.ThreadPriority;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import picocli.CommandLine;
@@ -89,8 +88,7 @@ public final class Main extends RootCommand {
 
   public static void main(String[] arguments) {
     if (arguments.length > 0 && arguments[0].equals("server")) {
-      // This thread only starts the node, whose groups lack a replica meanwhile.
-      ThreadPriority.raiseCurrentThread();
+      ServerCommand.raiseStartPriority();
     }
     PrintWriter output = new PrintWriter(System.out, true, UTF_8);
     PrintWriter error = new PrintWriter(System.err, true, UTF_8);

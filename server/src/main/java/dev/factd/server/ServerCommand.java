@@ -7,6 +7,7 @@ import dev.factd.server.runtime.DataDirectory;
 import dev.factd.server.runtime.FatalErrors;
 import dev.factd.server.runtime.HeapTarget;
 import dev.factd.server.runtime.NonBlockingLogStream;
+import dev.factd.transport.ThreadPriority;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.FileSystemException;
@@ -33,6 +34,11 @@ import picocli.CommandLine.Spec;
 public final class ServerCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ServerOptions options;
+
+  /** The calling thread only starts the node, whose groups lack a replica meanwhile. */
+  public static void raiseStartPriority() {
+    ThreadPriority.raiseCurrentThread();
+  }
 
   @Override
   public Integer call() throws InterruptedException {
