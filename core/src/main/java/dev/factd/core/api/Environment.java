@@ -6,7 +6,6 @@ import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.CpuReport;
 import dev.factd.core.wire.HealthReport;
-import dev.factd.core.wire.LeaderMove;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.PeerMessage;
 import java.util.List;
@@ -98,8 +97,8 @@ public interface Environment {
     return CpuReport.getDefaultInstance();
   }
 
-  /** Reports a new plan of this root leader. {@code inputs} describes each node. */
-  default void onLeaderMoves(List<LeaderMove> moves, String inputs) {}
+  /** Reports a decision of this root leader to move leaderships, with its inputs. */
+  default void onLeaderPlan(String description) {}
 
   /** Reports that this node has become degraded, or has recovered. */
   default void onDegradationChange(HealthReport report) {}

@@ -1,5 +1,7 @@
 package dev.factd.core.node;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.factd.core.api.Environment;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.LeaderPlanner;
@@ -21,8 +23,8 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Moves shard leaderships between healthy nodes. The root leader plans the moves and lists them in
- * its heartbeats, and each shard's leader makes its own. Runs on the node loop.
+ * Moves leaderships between healthy nodes. The root leader plans the moves and lists them in its
+ * heartbeats, and each shard's leader makes its own. Runs on the node loop.
  */
 final class LeaderBalancer {
   private static final long HEALTHY_BEFORE_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -30,6 +32,9 @@ final class LeaderBalancer {
 
   /** The transfers of one plan end, and reach the directory, before the next plan counts them. */
   private static final int TICKS_PER_UNLOADING = 15;
+
+  /** A transfer of the root leadership interrupts all writes. */
+  private static final int MIN_ROOT_TICK_COUNT = 200;
 
   private static final int MIN_REPORTED_BACKLOG_COUNT = 2_000;
   private static final double MIN_SPEED = 0.1;
@@ -39,6 +44,8 @@ final class LeaderBalancer {
   private final LeaderDirectory directory;
   private List<LeaderMove> plannedMoves = List.of();
   private int remainingTickCount;
+  // Since this node became the root leader, or last tried to transfer that role.
+  private long rootTickCount;
 
   LeaderBalancer(Member member, Environment environment) {
     this.member = member;
@@ -60,7 +67,9 @@ final class LeaderBalancer {
 
   /** Call before each periodic heartbeat. */
   void tick() {
-    if (isPlanShared() && member.root.getLeadership() == null) {
+    boolean isRootLeader = member.root.getLeadership() != null;
+    rootTickCount = isRootLeader ? rootTickCount + 1 : 0;
+    if (isPlanShared() && !isRootLeader) {
       plannedMoves = List.of();
     } else if (--remainingTickCount <= 0) {
       planMoves();
@@ -111,11 +120,28 @@ final class LeaderBalancer {
     }
     List<LeaderMove> moves = LeaderPlanner.planMoves(nodes, leaderships);
     if (!moves.isEmpty() && !moves.equals(plannedMoves) && isPlanShared()) {
-      environment.onLeaderMoves(moves, describeInputs(nodes));
+      reportPlan(describeMoves(moves), nodes);
+    }
+    if (moves.stream().allMatch(LeaderMove::getIsReturn)) {
+      moveRootLeadership(nodes);
     }
     plannedMoves = moves;
     remainingTickCount =
         moves.stream().allMatch(LeaderMove::getIsReturn) ? TICKS_PER_PLAN : TICKS_PER_UNLOADING;
+  }
+
+  /** One thread of the root leader orders all writes, so only a faster machine can unload it. */
+  private void moveRootLeadership(Map<Integer, NodeLoad> nodes) {
+    int ownId = member.getConfig().nodeId();
+    if (rootTickCount >= MIN_ROOT_TICK_COUNT && getCpuReport(ownId).getIsNodeThreadSaturated()) {
+      List<Integer> successorIds =
+          LeaderPlanner.listRootSuccessors(nodes, ownId, member.getLayout().getVotersList());
+      if (!successorIds.isEmpty()) {
+        rootTickCount = 0;
+        reportPlan("The root leadership moves to one of the nodes " + successorIds, nodes);
+        member.root.getGroup().transferLeadership(successorIds);
+      }
+    }
   }
 
   /**
@@ -153,7 +179,19 @@ final class LeaderBalancer {
         && directory.getHealthyNanos(nodeId) > HEALTHY_BEFORE_TRANSFER_NANOS;
   }
 
-  private String describeInputs(Map<Integer, NodeLoad> nodes) {
+  private static String describeMoves(List<LeaderMove> moves) {
+    return (moves.getFirst().getIsReturn()
+            ? "Shards return to their preferred leaders when idle: "
+            : "Shards move to less loaded leaders: ")
+        + moves.stream()
+            .map(
+                move ->
+                    "%s from node %s to %s"
+                        .formatted(move.getShard(), move.getSourceId(), move.getDestinationId()))
+            .collect(joining(", "));
+  }
+
+  private void reportPlan(String decision, Map<Integer, NodeLoad> nodes) {
     List<String> descriptions = new ArrayList<>();
     nodes.forEach(
         (nodeId, node) ->
@@ -166,7 +204,8 @@ final class LeaderBalancer {
                         getCpuReport(nodeId).getLostPercent(),
                         node.isBusy() ? ", busy" : "",
                         node.acceptsLeaderships() ? "" : ", unavailable")));
-    return String.join("; ", descriptions);
+    environment.onLeaderPlan(
+        decision + ". Leaderships and lost CPU time by node: " + String.join("; ", descriptions));
   }
 
   private void startMove(LeaderMove move) {

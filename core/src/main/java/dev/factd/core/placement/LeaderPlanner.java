@@ -49,6 +49,9 @@ public final class LeaderPlanner {
 
   private static final double MAX_WEIGHT = 10;
 
+  /** The root leader's traffic costs kernel time, which makes any node in that role seem slower. */
+  private static final double MIN_ROOT_GAIN = 2;
+
   /**
    * What the planner knows of a node.
    *
@@ -126,6 +129,21 @@ public final class LeaderPlanner {
                         .setIsReturn(isReturn)
                         .build())
             .toList();
+  }
+
+  /** Returns the voters that have far more capacity than the root leader, the fastest first. */
+  public static List<Integer> listRootSuccessors(
+      Map<Integer, NodeLoad> nodes, int leaderId, List<Integer> voterIds) {
+    LeaderPlanner planner = new LeaderPlanner(nodes, List.of());
+    return voterIds.stream()
+        .filter(id -> nodes.containsKey(leaderId) && planner.getNode(id).acceptsLeaderships())
+        .filter(id -> !planner.sharesCpuSet(leaderId, id))
+        .filter(
+            id ->
+                planner.getNode(id).capacity()
+                    > MIN_ROOT_GAIN * planner.getNode(leaderId).capacity())
+        .sorted(Comparator.comparingDouble(id -> -planner.getNode(id).capacity()))
+        .toList();
   }
 
   private List<Transfer> planUnloading() {

@@ -1,6 +1,5 @@
 package dev.factd.server.runtime;
 
-import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -16,7 +15,6 @@ import dev.factd.core.table.MemorySize;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.CpuReport;
 import dev.factd.core.wire.HealthReport;
-import dev.factd.core.wire.LeaderMove;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.protocol.Degradation;
@@ -237,19 +235,8 @@ public final class ServerEnvironment implements Environment {
   }
 
   @Override
-  public void onLeaderMoves(List<LeaderMove> moves, String inputs) {
-    LOG.info(
-        "{}: {}. Leaderships and lost CPU time by node: {}",
-        moves.getFirst().getIsReturn()
-            ? "Shards return to their preferred leaders when idle"
-            : "Shards move to less loaded leaders",
-        moves.stream()
-            .map(
-                move ->
-                    "%s from node %s to %s"
-                        .formatted(move.getShard(), move.getSourceId(), move.getDestinationId()))
-            .collect(joining(", ")),
-        inputs);
+  public void onLeaderPlan(String description) {
+    LOG.info("{}", description);
   }
 
   @Override

@@ -53,6 +53,23 @@ class LeaderBalanceTest {
   }
 
   @SeededTest
+  void saturatedRootLeaderMovesOnlyToAMuchFasterVoter(long seed) {
+    try (TestCluster context = startCluster(seed)) {
+      context.electLeader(TestCluster.ROOT_GROUP, 0);
+      reportLosses(context, true, 0, 20, 0, 0, 0, 0);
+      CpuReport.Builder saturated = CpuReport.newBuilder().setIsNodeThreadSaturated(true);
+      context.cluster.getNode(0).setCpuReport(saturated.setLostPercent(20).build());
+      context.runFor(25_000);
+      assertThat(context.getReplica(0, TestCluster.ROOT_GROUP).isLeader()).isTrue();
+
+      context.cluster.getNode(0).setCpuReport(saturated.setLostPercent(45).build());
+      context.runFor(3_000);
+
+      assertThat(context.getReplica(2, TestCluster.ROOT_GROUP).isLeader()).isTrue();
+    }
+  }
+
+  @SeededTest
   void evenlySaturatedAndIdleClustersHaveNoElection(long seed) {
     try (TestCluster context = startCluster(seed)) {
       long termSum = sumTerms(context);
