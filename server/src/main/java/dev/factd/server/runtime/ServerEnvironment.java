@@ -53,6 +53,13 @@ public final class ServerEnvironment implements Environment {
   /** The root leader's node thread limits the rate of writes, so other threads parse batches. */
   private static final int MAX_ROOT_LINK_MESSAGE_BYTES = 512;
 
+  /**
+   * A connection to each shard thread of a peer saves a hand-off, but each connection sends a
+   * packet in every flush interval. In a larger cluster, shard messages share the packets of the
+   * control lane. See journal/remote-inputs.md.
+   */
+  private static final int MAX_SHARD_LINK_NODE_COUNT = 11;
+
   private static final int CHANNEL = PeerTransport.FIRST_CHANNEL;
 
   private final EventLoops loops;
@@ -70,6 +77,7 @@ public final class ServerEnvironment implements Environment {
       new AtomicLong(Runtime.getRuntime().maxMemory() / 32);
   private final long randomSeed = new SecureRandom().nextLong();
   private volatile boolean isPaced;
+  private volatile boolean usesShardLinks;
 
   /** {@code removalHandler} runs on the node loop when this node is no longer a member. */
   public ServerEnvironment(
@@ -129,7 +137,7 @@ public final class ServerEnvironment implements Environment {
   @Override
   public void sendMessage(int nodeId, PeerMessage message) {
     Lane lane = selectLane(message);
-    if (message.hasShardMessage() && lane == Lane.CONTROL) {
+    if (message.hasShardMessage() && lane == Lane.CONTROL && usesShardLinks) {
       int groupId = LeaderDirectory.getGroupId(message.getShardMessage().getTargetShard());
       transport.sendToGroup(nodeId, groupId, lane, CHANNEL, message.toByteArray());
     } else if ((message.hasWrites() || message.hasRepairReport())
@@ -158,6 +166,7 @@ public final class ServerEnvironment implements Environment {
 
   @Override
   public void updateLayout(ClusterLayout layout) {
+    usesShardLinks = layout.getNodesCount() <= MAX_SHARD_LINK_NODE_COUNT;
     transport.getClusterUid().learnValue(layout.getClusterUid());
     transport.setPeerAddresses(
         layout.getNodesList().stream().collect(toMap(NodeInfo::getId, NodeInfo::getPeerAddress)));
