@@ -64,6 +64,7 @@ final class ResultValidator {
     OutcomeBatch.Builder outcomes =
         OutcomeBatch.newBuilder().setShard(batch.getShard()).setTerm(batch.getTerm());
     long now = term.loop().getNanoTime();
+    workers.recordValidationDelay(now - arrivalNanos);
     for (int index = 0; index < batch.getCount(); index++) {
       if (index % PREFETCH_COUNT == 0) {
         prefetchResults(batch, index);

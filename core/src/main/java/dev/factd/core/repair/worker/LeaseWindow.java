@@ -17,7 +17,7 @@ final class LeaseWindow {
   /** The worker's round trip, the barrier's, and one for their variance. */
   private static final int PREFETCH_ROUND_TRIPS = 3;
 
-  private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_LEASES_PER_SLOT = 128;
 
   /**
@@ -32,6 +32,8 @@ final class LeaseWindow {
 
   /** A lease that takes this much of a slot counts as a whole slot. */
   private static final double WHOLE_SLOT_THRESHOLD = 0.9;
+
+  private static final double MAX_HOME_WINDOW_COUNT = 2;
 
   private long roundTripNanos;
   private double usedSlots;
@@ -50,14 +52,38 @@ final class LeaseWindow {
     roundTripNanos += errorNanos / (errorNanos < 0 ? 2 : 16);
   }
 
-  /** Takes and returns the part of a slot that a lease of {@code computeNanos} keeps busy. */
-  double acquireSlots(long computeNanos, int resultBytes, int slotCount) {
+  private double computeCycleNanos(long computeNanos, int slotCount) {
     long prefetchNanos =
         Math.max(MIN_PREFETCH_NANOS, MIN_WORKER_PREFETCH_NANOS / Math.max(1, slotCount));
-    double cycleNanos =
-        computeNanos + prefetchNanos + PREFETCH_ROUND_TRIPS * (double) roundTripNanos;
-    double slots = Math.max(computeNanos / cycleNanos, 1.0 / MAX_LEASES_PER_SLOT);
-    slots = Math.max(slots, (double) resultBytes / MAX_RESULT_BYTES_PER_SLOT);
+    return computeNanos + prefetchNanos + PREFETCH_ROUND_TRIPS * (double) roundTripNanos;
+  }
+
+  private static double computeSlots(long computeNanos, int resultBytes, double cycleNanos) {
+    return Math.max(
+        Math.max(computeNanos / cycleNanos, 1.0 / MAX_LEASES_PER_SLOT),
+        (double) resultBytes / MAX_RESULT_BYTES_PER_SLOT);
+  }
+
+  /**
+   * Whether {@code homeShare} of the worker's slots would start a further lease within a round trip
+   * and twice {@code validationNanos}. So leases queue at a worker only in proportion to the delays
+   * that a repair has anyway.
+   */
+  boolean canStartPromptly(
+      long computeNanos, int resultBytes, int slotCount, double homeShare, long validationNanos) {
+    double cycleNanos = computeCycleNanos(computeNanos, slotCount);
+    double slots = computeSlots(computeNanos, resultBytes, cycleNanos);
+    double windowCount =
+        Math.min(
+            MAX_HOME_WINDOW_COUNT,
+            (computeNanos + roundTripNanos + 2 * validationNanos) / cycleNanos);
+    return slots < WHOLE_SLOT_THRESHOLD && usedSlots + slots <= windowCount * homeShare * slotCount;
+  }
+
+  /** Takes and returns the part of a slot that a lease of {@code computeNanos} keeps busy. */
+  double acquireSlots(long computeNanos, int resultBytes, int slotCount) {
+    double slots =
+        computeSlots(computeNanos, resultBytes, computeCycleNanos(computeNanos, slotCount));
     if (slots >= WHOLE_SLOT_THRESHOLD) {
       slots = 1;
       wholeSlotCount++;

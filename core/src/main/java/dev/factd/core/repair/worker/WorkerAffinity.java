@@ -11,12 +11,13 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Under a backlog, leaves each small worker to few shards, so that its messages hold batches.
+ * Leaves each small worker to few shards, so that its messages hold batches.
  *
  * <p>Every leader orders the workers with the same functions in the same way, and so gives each
- * shard an equal range of <em>home</em> workers. A shard starts with all workers, and
- * <em>yields</em> a foreign one that is busy with other shards. It keeps probing some of those, and
- * takes back a whole range if its probe was free. See journal/fleet.md.
+ * shard an equal range of <em>home</em> workers. A shard uses those first. Under a backlog it
+ * starts with all workers, and <em>yields</em> a foreign one that is busy with other shards. It
+ * keeps probing some of those, and takes back a whole range if its probe was free. See
+ * journal/fleet.md.
  */
 final class WorkerAffinity {
   private static final int PROBES_PER_TICK = 8;
@@ -98,10 +99,13 @@ final class WorkerAffinity {
     for (int index = 0; index < ring.size(); index++) {
       WorkerLink link = ring.get(index);
       link.homeShard = (int) ((long) index * ringShardCount / ring.size());
-      link.mayYield =
-          hasHome
-              && (index < startIndex || index >= endIndex)
-              && link.session.getSlotCount() < ringShardCount;
+      boolean isSmall = link.session.getSlotCount() < ringShardCount;
+      // The ranges, in units of 1 / ringShardCount of a worker.
+      long overlap =
+          Math.min((shard + 1L) * ring.size(), (index + 1L) * ringShardCount)
+              - Math.max((long) shard * ring.size(), (long) index * ringShardCount);
+      link.homeShare = isSmall ? Math.max(0, overlap) / (double) ringShardCount : 0;
+      link.mayYield = hasHome && overlap <= 0 && isSmall;
       if (!link.mayYield || backlogTickCount == 0) {
         reclaimWorker(link);
       }

@@ -31,6 +31,10 @@ public final class WorkerLink {
 
   // The state of WorkerAffinity.
   int homeShard;
+
+  /** The part of a small worker that is in this shard's range, from 0 to 1. */
+  double homeShare;
+
   boolean mayYield;
   boolean isYielded;
   boolean isProbed;
@@ -82,11 +86,26 @@ public final class WorkerLink {
   /** Whether another lease fits into {@code windowCount} times the window. */
   boolean hasCapacity(int shardCount, int windowCount) {
     int slotCount = session.getSlotCount();
+    return acceptsLease()
+        && (slotCount == 0 || window.getUsage(slotCount, shardCount, position) < windowCount);
+  }
+
+  /** See {@link LeaseWindow#canStartPromptly}. */
+  boolean canStartPromptly(FunctionState function, long validationNanos) {
+    return acceptsLease()
+        && window.canStartPromptly(
+            function.getPrefetchComputeNanos(),
+            function.getResultBytes(),
+            session.getSlotCount(),
+            homeShare,
+            validationNanos);
+  }
+
+  private boolean acceptsLease() {
     return isAdmitted
         && !isSuspended
         && leasedBytes < MAX_LEASED_BYTES
-        && leaseCount < session.getMaxLeaseCount()
-        && (slotCount == 0 || window.getUsage(slotCount, shardCount, position) < windowCount);
+        && leaseCount < session.getMaxLeaseCount();
   }
 
   /** Whether the worker takes leases, and is likely to complete them. */

@@ -3,6 +3,7 @@ package dev.factd.core.repair.worker;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.protocol.FunctionOffer;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -24,9 +25,13 @@ public final class WorkerPool {
   private final FunctionTable functions;
   // Has every worker with capacity for a lease, in the order of their turns, and may have others.
   private final SequencedSet<WorkerLink> candidates = new LinkedHashSet<>();
+  // Has every home worker that can start a lease promptly. The first keeps its turn while it can.
+  private final SequencedSet<WorkerLink> homeCandidates = new ReferenceLinkedOpenHashSet<>();
+
   private final LeaseBatches batches;
   private final WorkerAffinity affinity;
   private long roundTripNanos;
+  private long validationNanos;
 
   /** {@code onFunctionChange} is called after the workers of a function's version have changed. */
   public WorkerPool(
@@ -87,6 +92,7 @@ public final class WorkerPool {
       link.isAdmitted = false;
       affinity.onWorkersChange();
       candidates.remove(link);
+      homeCandidates.remove(link);
       link.offers.forEach(
           (function, offers) -> {
             function.offers.removeAll(offers);
@@ -108,8 +114,15 @@ public final class WorkerPool {
         // A silent worker loses its turn, or it would get every retry that follows a suspension.
         candidates.remove(link);
       } else if (!link.isYielded) {
-        candidates.add(link);
+        addCandidate(link);
       }
+    }
+  }
+
+  private void addCandidate(WorkerLink link) {
+    candidates.add(link);
+    if (link.homeShare > 0) {
+      homeCandidates.add(link);
     }
   }
 
@@ -128,8 +141,34 @@ public final class WorkerPool {
     roundTripNanos += errorNanos < 0 ? errorNanos : errorNanos / 16;
   }
 
+  /** Results were validated {@code delayNanos} after they had arrived. */
+  public void recordValidationDelay(long delayNanos) {
+    long errorNanos = Math.clamp(delayNanos, 0, LeaseWindow.MAX_ROUND_TRIP_NANOS) - validationNanos;
+    validationNanos += errorNanos / (errorNanos < 0 ? 4 : 16);
+  }
+
+  private @Nullable Offer findHomeOffer(FunctionState function, long now) {
+    for (Iterator<WorkerLink> iterator = homeCandidates.iterator(); iterator.hasNext(); ) {
+      WorkerLink link = iterator.next();
+      Offer offer = link.findUsableOffer(function, now);
+      if (offer != null) {
+        if (offer.isHealthy()
+            && link.canStartPromptly(function, validationNanos)
+            && link.session.sink.hasCapacity()) {
+          return offer;
+        }
+        iterator.remove();
+      }
+    }
+    return null;
+  }
+
   /** Returns the offer that should get the function's next lease, or null if none has capacity. */
   public @Nullable Offer findOffer(FunctionState function, long now) {
+    Offer homeOffer = findHomeOffer(function, now);
+    if (homeOffer != null) {
+      return homeOffer;
+    }
     for (Iterator<WorkerLink> iterator = candidates.iterator(); iterator.hasNext(); ) {
       WorkerLink link = iterator.next();
       if (link.isYielded || !link.hasCapacity(shardCount.getAsInt(), 1)) {
@@ -197,7 +236,7 @@ public final class WorkerPool {
     WorkerLink link = offer.getWorker();
     link.leaseCount--;
     link.window.releaseSlots(slots);
-    candidates.add(link);
+    addCandidate(link);
   }
 
   public void sendLeases(long now) {
