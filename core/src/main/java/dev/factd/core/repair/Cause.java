@@ -4,7 +4,7 @@ import dev.factd.core.repair.worker.FunctionState;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.concurrent.TimeUnit;
 
-/** A changed key, and the repairs that it has caused in one shard. */
+/** A changed key or a group of small changes, and the repairs that it has caused in one shard. */
 final class Cause {
   /** A key that changes again within this time is churning. It exceeds the default hold. */
   static final long CHURN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
@@ -18,6 +18,13 @@ final class Cause {
   /** A slower function gets a flow of its own, so that the rest of a change can overtake it. */
   private static final long SLOW_FUNCTION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A cause that has had more stale facts at once is a storm, until it has none. */
+  static final int MAX_SMALL_TASK_COUNT = 64;
+
+  static final int MAX_GROUP_SIZE = 32;
+
+  private static final int MAX_STORM_WEIGHT = 8;
+
   final long keyHash;
 
   /** The causes of tasks that depend on this key too. */
@@ -30,6 +37,13 @@ final class Cause {
   long expiryNanos;
 
   boolean isChurning;
+
+  /** Whether the cause stands for several keys, which have few stale facts each. */
+  boolean isGroup;
+
+  /** The highest taskCount since it was last 0. */
+  int peakTaskCount;
+
   // Invariant: activeCount <= taskCount.
   int taskCount;
   int activeCount;
@@ -41,6 +55,18 @@ final class Cause {
     this.version = version;
     this.changedNanos = now;
     this.expiryNanos = now + CHURN_INTERVAL_NANOS;
+  }
+
+  boolean isStorm() {
+    return peakTaskCount > MAX_SMALL_TASK_COUNT;
+  }
+
+  /** The share of a storm grows toward its end, so that a later storm delays it little. */
+  int getWeight() {
+    if (isGroup) {
+      return MAX_GROUP_SIZE;
+    }
+    return isStorm() && !isChurning ? Math.min(peakTaskCount / taskCount, MAX_STORM_WEIGHT) : 1;
   }
 
   long computeFlowId(FunctionState function, boolean needsOwnFlow) {

@@ -21,6 +21,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The keys that have recently caused repairs. It reports their progress to the root leader. */
 final class CauseTable {
@@ -37,6 +38,17 @@ final class CauseTable {
 
   private static final int MIN_CAUSE_LIMIT = 16;
 
+  // The rate of changes is high if more than one key changes in this time, beyond a burst.
+  private static final long KEY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_CREDIT_NANOS = 128 * KEY_INTERVAL_NANOS;
+
+  // Bridges the pauses between revisions.
+  private static final long MAX_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  // The stale facts after which a key gets its own cause, while under or over half are in use.
+  private static final int MIN_OWN_FACT_COUNT = 16;
+  private static final int MIN_RESERVED_FACT_COUNT = 256;
+
   private static final int MIN_STORM_FACT_COUNT = 10;
   private static final int MAX_STORM_COUNT = 5;
 
@@ -46,6 +58,16 @@ final class CauseTable {
   private final Long2ObjectLinkedOpenHashMap<Cause> causes = new Long2ObjectLinkedOpenHashMap<>();
   // The latest first. May hold causes that are no longer active.
   private final SequencedSet<Cause> activeCauses = new LinkedHashSet<>();
+  private final KeyCounts keyCounts = new KeyCounts();
+
+  // The group that takes further small changes. It is not in causes.
+  private @Nullable Cause openGroup;
+  private int groupFactCount;
+  private long groupKey = StaleFinder.BULK_KEY;
+
+  // When the token bucket of changed keys was empty, or will have repaid its debt.
+  private long emptyNanos;
+
   private long longHoldEndNanos;
   private int usedCauseCount;
   private int totalActiveCount;
@@ -57,6 +79,7 @@ final class CauseTable {
     this.term = term;
     this.windowSize = windowSize;
     this.longHoldEndNanos = term.loop().getNanoTime();
+    this.emptyNanos = term.loop().getNanoTime() - MAX_CREDIT_NANOS;
   }
 
   /** Returns the cause for a key hash, or for one of the pseudo-keys of {@link StaleFinder}. */
@@ -74,23 +97,67 @@ final class CauseTable {
     return cause;
   }
 
-  /** Like {@link #getCause}, for a stale fact. Beyond a limit, further keys share one cause. */
-  Cause selectCause(long keyHash) {
-    if (usedCauseCount >= Math.max(MIN_CAUSE_LIMIT, windowSize.getAsLong() / TASKS_PER_CAUSE)) {
-      Cause cause = causes.get(keyHash);
-      if (isKey(FunctionBuckets.getCauseKey(keyHash)) && (cause == null || cause.taskCount == 0)) {
-        return getCause(StaleFinder.BULK_KEY);
-      }
+  /**
+   * Like {@link #getCause}, for a stale fact. At a high rate of changes, the keys with few stale
+   * facts share a cause. Half of the causes are reserved for keys with many stale facts.
+   */
+  Cause selectCause(long changedHash) {
+    long keyHash = FunctionBuckets.getCauseKey(changedHash);
+    if (!isKey(keyHash)) {
+      return getCause(keyHash);
     }
-    return getCause(keyHash);
+    Cause cause = causes.get(keyHash);
+    if (cause != null && cause.taskCount > 0) {
+      return getCause(keyHash);
+    }
+    long limit = Math.max(MIN_CAUSE_LIMIT, windowSize.getAsLong() / TASKS_PER_CAUSE);
+    int factCount = keyCounts.incrementCount(keyHash);
+    if (usedCauseCount >= limit / 2) {
+      boolean isReserved = factCount >= MIN_RESERVED_FACT_COUNT && usedCauseCount < limit;
+      return getCause(isReserved ? keyHash : StaleFinder.BULK_KEY);
+    }
+    if (factCount == 1) {
+      countChangedKey();
+    }
+    // A key that still has a cause may be churning.
+    return cause != null || factCount >= MIN_OWN_FACT_COUNT || !isChangeRateHigh()
+        ? getCause(keyHash)
+        : selectGroup();
+  }
+
+  private void countChangedKey() {
+    long now = term.loop().getNanoTime();
+    long creditNanos = Math.min(now - emptyNanos, MAX_CREDIT_NANOS) - KEY_INTERVAL_NANOS;
+    emptyNanos = now - Math.max(creditNanos, -MAX_DEBT_NANOS);
+  }
+
+  private boolean isChangeRateHigh() {
+    return term.loop().getNanoTime() - emptyNanos < 0;
+  }
+
+  /** A group has no report. A key that keeps changing is linked to it, and is then reported. */
+  private Cause selectGroup() {
+    if (openGroup == null || groupFactCount == Cause.MAX_GROUP_SIZE) {
+      // The next pseudo-key.
+      groupKey += KeyHash.SEGMENT + 1;
+      openGroup = new Cause(groupKey, 0, term.loop().getNanoTime());
+      openGroup.isGroup = true;
+      groupFactCount = 0;
+    }
+    groupFactCount++;
+    return openGroup;
   }
 
   /**
    * Notes that a repair of {@code cause} depends on a changed key, so that its next write is held.
+   * At a high rate of changes, most keys have no next write, so only a churning key counts.
    */
   void recordChange(long keyHash, Cause cause) {
     if (isKey(FunctionBuckets.getCauseKey(keyHash))) {
-      linkCauses(getCause(keyHash), cause);
+      Cause changed = getCause(keyHash);
+      if (changed.isChurning || !isChangeRateHigh()) {
+        linkCauses(changed, cause);
+      }
     }
   }
 
@@ -101,6 +168,7 @@ final class CauseTable {
   void addTaskCount(Cause cause, int delta) {
     usedCauseCount += Integer.signum(cause.taskCount + delta) - Integer.signum(cause.taskCount);
     cause.taskCount += delta;
+    cause.peakTaskCount = cause.taskCount == 0 ? 0 : Math.max(cause.peakTaskCount, cause.taskCount);
   }
 
   /** Returns the number of causes that have a stale fact. */

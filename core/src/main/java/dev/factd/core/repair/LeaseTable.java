@@ -164,7 +164,8 @@ final class LeaseTable {
   /** Adds the fields of a {@link Lease} other than its inputs. */
   private static void writeMessage(ActiveLease lease, FactRecord record, ByteWriter message) {
     Task task = lease.task;
-    int priority = task.cause.taskCount <= MAX_SMALL_CHANGE_SIZE ? 1 : 0;
+    boolean isSmallChange = task.cause.taskCount <= MAX_SMALL_CHANGE_SIZE || task.cause.isGroup;
+    int priority = isSmallChange ? 1 : 0;
     ProtoFields.writeVarint(message, Lease.COUNTER_FIELD_NUMBER, lease.counter);
     ProtoFields.writeFixed64(message, Lease.FACT_ID_FIELD_NUMBER, task.hash);
     record.writeKeyField(message, Lease.KEY_FIELD_NUMBER);

@@ -31,6 +31,12 @@ final class RowList {
       return new Rank(cause, 0, 0, isExpedited, isRetry, cause.isChurning, 0, (byte) 0);
     }
 
+    /** Returns the rank of a fact that another repair waits for. */
+    Rank toRequested() {
+      boolean isChurning = cause.isChurning;
+      return new Rank(cause, isChurning ? 0 : depth, 0, true, isRetry, isChurning, 0, (byte) 0);
+    }
+
     Rank withReadLevel(int level) {
       return new Rank(
           cause, depth, level, isExpedited, isRetry, isChurning, staleRevision, inputHashBucket);
@@ -62,6 +68,21 @@ final class RowList {
     @Override
     public boolean isExpedited() {
       return key.rank().isExpedited();
+    }
+
+    @Override
+    public boolean isRequested() {
+      return key.rank().isExpedited();
+    }
+
+    @Override
+    public boolean isInStorm() {
+      return key.rank().cause().isStorm();
+    }
+
+    @Override
+    public int getFlowWeight() {
+      return key.rank().cause().getWeight();
     }
 
     @Override

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * leader has found has either a task or a status row.
  */
 final class StaleFacts {
-  /** A change with at most this many stale facts starts them all at once, and needs no rows. */
-  private static final int MAX_DIRECT_TASK_COUNT = 64;
-
   private static final int MAX_UPDATED_ROWS_PER_TICK = 4096;
 
   private final LeaderTerm term;
@@ -261,8 +258,9 @@ final class StaleFacts {
     if (!record.hasValue() && changedKeyHint != StaleFinder.DEFINITION_KEY) {
       flags |= StatusRows.UNLOGGED_RUNS;
     }
+    // A small change starts all its facts at once, and needs no rows.
     if (tasks.isAwaited(record.getHash())
-        || (cause.taskCount < MAX_DIRECT_TASK_COUNT && !window.isHalfFull())) {
+        || (cause.taskCount < Cause.MAX_SMALL_TASK_COUNT && !window.isHalfFull())) {
       Task task = new Task(record, function, cause, now);
       task.readLevel = tasks.getReadLevel(task.hash);
       loader.addTask(task, record, flags);
@@ -305,7 +303,7 @@ final class StaleFacts {
   void raisePriority(long factHash, int readLevel, boolean isExpedited) {
     Task task = tasks.get(factHash);
     if (task != null) {
-      tasks.raisePriority(task, readLevel, isExpedited || task.isExpedited);
+      tasks.raisePriority(task, readLevel, isExpedited);
       return;
     }
     int row = backlog.findRow(factHash);
@@ -314,7 +312,7 @@ final class StaleFacts {
     }
     Rank rank = backlog.getKey(row).rank();
     if (readLevel > rank.readLevel() || (isExpedited && !rank.isExpedited())) {
-      Rank raised = isExpedited ? Rank.createCoarse(rank.cause(), true, rank.isRetry()) : rank;
+      Rank raised = isExpedited ? rank.toRequested() : rank;
       backlog.queueRow(row, raised.withReadLevel(Math.max(readLevel, rank.readLevel())));
     }
   }

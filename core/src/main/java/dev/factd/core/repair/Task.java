@@ -61,6 +61,7 @@ final class Task implements Repair {
   byte readLevel;
   boolean isAwaited;
   boolean isExpedited;
+  boolean isRequested;
 
   /** The function was at its lease budget when the task had its turn. Scheduler writes it. */
   boolean needsOwnFlow;
@@ -233,6 +234,21 @@ final class Task implements Repair {
   @Override
   public boolean isExpedited() {
     return isExpedited;
+  }
+
+  @Override
+  public boolean isRequested() {
+    return isRequested;
+  }
+
+  @Override
+  public boolean isInStorm() {
+    return cause.isStorm();
+  }
+
+  @Override
+  public int getFlowWeight() {
+    return cause.getWeight();
   }
 
   @Override

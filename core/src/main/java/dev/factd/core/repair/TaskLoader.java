@@ -97,6 +97,7 @@ final class TaskLoader {
     Task task = new Task(record, key.function(), key.rank().cause(), rows.getStaleNanos(row));
     task.readLevel = (byte) key.rank().readLevel();
     task.isExpedited = key.rank().isExpedited();
+    task.isRequested = task.isExpedited;
     addTask(task, record, rows.getFlags(row));
     rows.restoreCounters(row, task);
     backlog.removeRow(row);

@@ -333,11 +333,13 @@ final class TaskTable {
     }
   }
 
-  void raisePriority(Task task, int readLevel, boolean isExpedited) {
-    boolean isRaised = readLevel > task.readLevel || isExpedited != task.isExpedited;
+  void raisePriority(Task task, int readLevel, boolean isRequested) {
+    boolean isRaised =
+        readLevel > task.readLevel || (isRequested && !(task.isExpedited && task.isRequested));
     task.readLevel = (byte) Math.max(task.readLevel, readLevel);
+    task.isRequested |= isRequested;
     if (isRaised && task.isQueued()) {
-      enqueue(task, isExpedited);
+      enqueue(task, isRequested || task.isExpedited);
     }
   }
 

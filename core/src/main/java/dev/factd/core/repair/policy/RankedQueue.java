@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,14 @@ final class RankedQueue<E> {
       bucket.removeIf(element -> !isLive.test(element) || !seen.add(element));
     }
     buckets.values().removeIf(ArrayDeque::isEmpty);
+  }
+
+  /** Empties the queue, and returns its live elements. */
+  List<E> removeAll() {
+    List<E> elements =
+        buckets.values().stream().flatMap(ArrayDeque::stream).filter(isLive).toList();
+    buckets.clear();
+    return elements;
   }
 
   @Nullable E peekFirst() {

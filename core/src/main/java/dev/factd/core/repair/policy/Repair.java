@@ -14,6 +14,15 @@ public interface Repair {
   /** Whether the repair has had its turn before, or a repair that has had its turn needs it. */
   boolean isExpedited();
 
+  /** Whether the repair of another fact has asked for this one. */
+  boolean isRequested();
+
+  /** Whether the fact is one of many that one change made stale. */
+  boolean isInStorm();
+
+  /** Returns the share of the repair's flow, relative to that of a single small change. */
+  int getFlowWeight();
+
   /** Whether the inputs for which the repair waited have arrived, and it has not started since. */
   boolean hasReceivedInputs();
 

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which repair gets the next slot. Traffic classes share the slot time by weight, the flows
- * of a class share it equally, and a flow goes by rank. The policy has no clock and no side
- * effects. One thread uses an instance.
+ * of a class likewise, and a flow goes by rank. The policy has no clock and no side effects. One
+ * thread uses an instance.
  *
  * <p>{@link #peekRepair} selects a repair. The methods that refer to the <em>selected</em> repair
  * may follow it only if no repair was added in between.
@@ -29,7 +29,9 @@ public final class RepairPolicy<R extends Repair> {
 
   private enum TrafficClass {
     AWAITED(28),
-    CHANGE(4),
+    SMALL_CHANGE(16),
+    INPUT(8),
+    STORM(4),
     CHURN(2),
     POPULAR_CHURN(1),
     RETRY(1);
@@ -110,7 +112,16 @@ public final class RepairPolicy<R extends Repair> {
     } else if (properties.isRetry()) {
       addToClass(TrafficClass.RETRY, repair, properties, 0);
     } else if (!properties.isChurning()) {
-      addToClass(TrafficClass.CHANGE, repair, properties, readRank);
+      if (properties.isRequested()) {
+        // Each level of every shard waits for the previous level of the slowest shard.
+        long rank = depth << 1 | (properties.hasReceivedInputs() ? 0 : 1);
+        addToFlow(TrafficClass.INPUT, repair, properties, rank);
+      }
+      if (!properties.isInStorm()) {
+        addToClass(TrafficClass.SMALL_CHANGE, repair, properties, readRank);
+      } else if (!properties.isRequested()) {
+        addToClass(TrafficClass.STORM, repair, properties, readRank);
+      }
     } else {
       boolean isPopular = properties.getReadLevel() >= POPULAR_READ_LEVEL;
       if (isPopular) {
@@ -139,13 +150,34 @@ public final class RepairPolicy<R extends Repair> {
   }
 
   private void addToClass(TrafficClass trafficClass, R repair, Repair properties, long rank) {
-    ClassQueue queue = classQueues.computeIfAbsent(trafficClass, ClassQueue::new);
-    Flow flow = queue.flowsById.computeIfAbsent(properties.getFlowId(), id -> new Flow(queue, id));
     // A backlog requests all its inputs at once. If their dependents had to follow all of them, the
     // next change would supersede the repaired inputs before any was used.
     long expeditedRank = Long.MIN_VALUE + (properties.hasReceivedInputs() ? 0 : 1);
-    flow.repairs.addElement(properties.isExpedited() ? expeditedRank : rank, repair);
+    addToFlow(trafficClass, repair, properties, properties.isExpedited() ? expeditedRank : rank);
+  }
+
+  private void addToFlow(TrafficClass trafficClass, R repair, Repair properties, long rank) {
+    ClassQueue queue = classQueues.computeIfAbsent(trafficClass, ClassQueue::new);
+    long flowId = properties.getFlowId();
+    Flow flow = queue.flowsById.get(flowId);
+    if (flow == null) {
+      flow = new Flow(queue, flowId);
+      queue.flowsById.put(flowId, flow);
+      if (trafficClass == TrafficClass.STORM) {
+        reclassifySmallChange(flowId);
+      }
+    }
+    flow.repairs.addElement(rank, repair);
     flow.activate();
+  }
+
+  /** The first repairs of a storm were added as a small change. */
+  private void reclassifySmallChange(long flowId) {
+    ClassQueue queue = classQueues.get(TrafficClass.SMALL_CHANGE);
+    Flow flow = queue == null ? null : queue.flowsById.get(flowId);
+    if (flow != null) {
+      flow.repairs.removeAll().forEach(this::addRepair);
+    }
   }
 
   /** Frees the entries that repeated additions have left. It visits every entry. */
@@ -179,8 +211,8 @@ public final class RepairPolicy<R extends Repair> {
   /** Removes the selected repair, which now takes a slot for about {@code slotNanos}. */
   public void recordStart(long slotNanos) {
     Flow flow = getSelectedFlow();
-    flow.repairs.getFirstBucket().remove();
-    flow.parent.flows.chargeFirst(slotNanos);
+    R repair = flow.repairs.getFirstBucket().remove();
+    flow.parent.flows.chargeFirst(slotNanos / repair.getFlowWeight());
     classes.chargeFirst(slotNanos / flow.parent.trafficClass.weight);
   }
 

@@ -15,6 +15,9 @@ class RepairPolicyTest {
     boolean isQueued = true;
     boolean isAwaited;
     boolean isExpedited;
+    boolean isRequested;
+    boolean isInStorm = true;
+    int flowWeight = 1;
     boolean hasReceivedInputs;
     boolean isRetry;
     boolean isChurning;
@@ -37,6 +40,21 @@ class RepairPolicyTest {
     @Override
     public boolean isExpedited() {
       return isExpedited;
+    }
+
+    @Override
+    public boolean isRequested() {
+      return isRequested;
+    }
+
+    @Override
+    public boolean isInStorm() {
+      return isInStorm;
+    }
+
+    @Override
+    public int getFlowWeight() {
+      return flowWeight;
     }
 
     @Override
@@ -104,6 +122,57 @@ class RepairPolicyTest {
     IntStream.range(1, 50).forEach(id -> addRepairs(100, id, repair -> repair.isChurning = true));
     addRepairs(1_000, 0, _ -> {});
     assertThat(startRepairs(900)).filteredOn(repair -> repair.flowId == 0).hasSize(600);
+  }
+
+  @Test
+  void stormGetsAFifthBesideAnyNumberOfSmallChanges() {
+    IntStream.range(1, 2_000).forEach(id -> addRepair(id, repair -> repair.isInStorm = false));
+    addRepairs(1_000, 0, _ -> {});
+    assertThat(startRepairs(1_000)).filteredOn(repair -> repair.flowId == 0).hasSize(200);
+  }
+
+  @Test
+  void smallChangeOvertakesAnyNumberOfStorms() {
+    IntStream.range(1, 200).forEach(id -> addRepairs(100, id, _ -> {}));
+    startRepairs(1_000);
+    addRepairs(20, 0, repair -> repair.isInStorm = false);
+    assertThat(startRepairs(26)).filteredOn(repair -> repair.flowId == 0).hasSize(20);
+  }
+
+  @Test
+  void requestedFactsOvertakeOlderStormsInOrderOfDepth() {
+    IntStream.range(1, 10).forEach(id -> addRepairs(100, id, _ -> {}));
+    for (int depth : List.of(2, 1)) {
+      addRepairs(
+          100,
+          0,
+          repair -> {
+            repair.isRequested = true;
+            repair.isExpedited = true;
+            repair.depth = depth;
+          });
+    }
+    assertThat(startRepairs(150))
+        .filteredOn(repair -> repair.isRequested)
+        .hasSize(100)
+        .allMatch(repair -> repair.depth == 1);
+  }
+
+  @Test
+  void firstRepairsOfAStormLeaveTheBacklogOfSmallChanges() {
+    IntStream.range(1, 2_000).forEach(id -> addRepair(id, repair -> repair.isInStorm = false));
+    TestRepair first = addRepair(0, repair -> repair.isInStorm = false);
+    first.isInStorm = true;
+    TestRepair second = addRepair(0, _ -> {});
+    assertThat(startRepairs(10)).contains(first, second);
+  }
+
+  @Test
+  void flowsShareTheirClassByWeight() {
+    addRepairs(1_000, 1, _ -> {});
+    addRepairs(1_000, 2, repair -> repair.flowWeight = 4);
+
+    assertThat(startRepairs(500)).filteredOn(repair -> repair.flowId == 1).hasSize(100);
   }
 
   @Test
