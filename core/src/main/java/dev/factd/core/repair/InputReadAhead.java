@@ -19,16 +19,6 @@ import java.util.List;
  * so that those start without a wait. See journal/remote-inputs.md.
  */
 final class InputReadAhead {
-  /** How far the inputs of one list have been fetched. */
-  static final class Position {
-    // The fact of the last visited row, which may have left the list since.
-    private long lastHash;
-    // The visited rows that are not loaded yet. Rows that leave the list otherwise still count.
-    private int rowCount;
-    // The next batch is due when rowCount has fallen to this.
-    private int refillRowCount;
-  }
-
   private static final int CHUNK_ROW_COUNT = 32;
   private static final int MIN_BATCH_ROW_COUNT = 2 * CHUNK_ROW_COUNT;
   private static final int MAX_BATCH_ROW_COUNT = 512;
@@ -58,7 +48,7 @@ final class InputReadAhead {
 
   /** Call after the first {@code loadedCount} rows of {@code list} have become tasks. */
   void advanceList(RowList list, int loadedCount) {
-    Position position = list.readAheadPosition;
+    ReadAheadPosition position = list.readAheadPosition;
     position.rowCount = Math.max(0, position.rowCount - loadedCount);
     if (position.rowCount <= position.refillRowCount
         && list.rowCount - position.rowCount >= MIN_BATCH_ROW_COUNT) {
@@ -69,7 +59,7 @@ final class InputReadAhead {
     }
   }
 
-  private void fetchBatch(RowList list, Position position, InputFetcher fetcher) {
+  private void fetchBatch(RowList list, ReadAheadPosition position, InputFetcher fetcher) {
     int row = backlog.findRow(position.lastHash);
     if (row == NO_ROW || rows.getListHead(row) != list.head) {
       row = list.head;

@@ -129,7 +129,7 @@ final class RowList {
   final int head;
   Key key;
   int rowCount;
-  final InputReadAhead.Position readAheadPosition = new InputReadAhead.Position();
+  final ReadAheadPosition readAheadPosition = new ReadAheadPosition();
 
   /** See {@link Task#needsOwnFlow}. */
   boolean needsOwnFlow;
