@@ -59,10 +59,14 @@ final class WritePredecessors {
   private final SetMultimap<PendingWrite, PendingWrite> successors = LinkedHashMultimap.create();
 
   private long lastAbandonedSequence;
+  private long lastAbandonedConditionalSequence;
 
   /** Later attempts do not name {@code write}, so they make the cluster refuse it after them. */
   void recordAbandonedWrite(PendingWrite write) {
     lastAbandonedSequence = Math.max(lastAbandonedSequence, write.sequence);
+    if (!write.conditionKeys.isEmpty()) {
+      lastAbandonedConditionalSequence = Math.max(lastAbandonedConditionalSequence, write.sequence);
+    }
   }
 
   void addWrite(PendingWrite write) {
@@ -139,7 +143,10 @@ final class WritePredecessors {
 
   /** Returns the request of the next attempt, with its {@code previous_sequences}. */
   WriteRequest createRequest(PendingWrite write) {
-    if (!write.isBarrier && atomicWritesByKey.isEmpty() && lastAbandonedSequence == 0) {
+    // The fence orders a condition against a change, and costs every node a claim for each key.
+    long fencedSequence =
+        write.conditionKeys.isEmpty() ? lastAbandonedConditionalSequence : lastAbandonedSequence;
+    if (!write.isBarrier && atomicWritesByKey.isEmpty() && fencedSequence == 0) {
       return write.request;
     }
     Set<Long> sequences = new LinkedHashSet<>();
@@ -158,7 +165,7 @@ final class WritePredecessors {
     // one.
     return write.request.toBuilder()
         .addAllPreviousSequences(sequences)
-        .setLastAbandonedSequence(write.isBarrier ? write.sequence - 1 : lastAbandonedSequence)
+        .setLastAbandonedSequence(write.isBarrier ? write.sequence - 1 : fencedSequence)
         .build();
   }
 

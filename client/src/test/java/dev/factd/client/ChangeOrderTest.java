@@ -136,6 +136,26 @@ class ChangeOrderTest extends ClientTestBase {
     assertThat(stage.getId().getOverlapsEarlierWrite()).isTrue();
   }
 
+  @Test
+  void abandonedWriteIsFencedOnlyIfOneOfTheTwoHasACondition() throws Exception {
+    lastWrite = async.put("rate", VALUE);
+    abandonWrite(cluster.writes.takeExchange());
+    var unused = async.put("first", VALUE);
+    assertThat(takeLastAbandonedSequence()).isZero();
+
+    lastWrite = async.compareAndSet("rate", 0, VALUE);
+    var conditional = cluster.writes.takeExchange();
+    assertThat(conditional.request().getRequests(0).getLastAbandonedSequence()).isOne();
+    abandonWrite(conditional);
+
+    unused = async.put("second", VALUE);
+    assertThat(takeLastAbandonedSequence()).isEqualTo(3);
+  }
+
+  private long takeLastAbandonedSequence() throws InterruptedException {
+    return cluster.writes.takeExchange().request().getRequests(0).getLastAbandonedSequence();
+  }
+
   /** Returns the request that publishes the stage. */
   private FakeEndpoint.Exchange<WriteRequests, WriteResponses> startStagedWrite()
       throws InterruptedException {
