@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A map from key hashes to non-zero longs with one writer thread and any number of readers, which
@@ -231,16 +233,17 @@ public final class LongTable {
 
   /** Adds the hashes whose unsigned tags are in {@code [firstTag, endTag)} to {@code output}. */
   public void collectRange(long firstTag, long endTag, LongList output) {
-    collectRange(firstTag, endTag, 0, output);
+    collectRange(firstTag, endTag, 0, null, output);
   }
 
-  private void collectRange(long firstTag, long endTag, long minStamp, LongList output) {
+  private void collectRange(
+      long firstTag, long endTag, int word, @Nullable LongPredicate filter, LongList output) {
     long stamp = removalLock.readLock();
     try {
       Partition[] arrays = partitions;
       for (long tag = firstTag; tag < endTag; ) {
         long partitionEnd = (getPartition(arrays, tag << 32) + 1) * (TAG_LIMIT / arrays.length);
-        collectInPartition(arrays, tag, Math.min(endTag, partitionEnd), minStamp, output);
+        collectInPartition(arrays, tag, Math.min(endTag, partitionEnd), word, filter, output);
         tag = partitionEnd;
       }
     } finally {
@@ -249,7 +252,12 @@ public final class LongTable {
   }
 
   private static void collectInPartition(
-      Partition[] arrays, long firstTag, long endTag, long minStamp, LongList output) {
+      Partition[] arrays,
+      long firstTag,
+      long endTag,
+      int word,
+      @Nullable LongPredicate filter,
+      LongList output) {
     Partition array = arrays[getPartition(arrays, firstTag << 32)];
     int index = getHome(arrays, array, firstTag << 32);
     int homeCount = (getHome(arrays, array, (endTag - 1) << 32) - index) / array.wordCount + 1;
@@ -258,7 +266,7 @@ public final class LongTable {
       // The predictable conditions come first.
       if (visited >= homeCount && hash == 0) {
         return;
-      } else if ((minStamp == 0 || read(array, index + 2) >= minStamp)
+      } else if ((filter == null || filter.test(read(array, index + word)))
           && hash != 0
           && hash >>> 32 >= firstTag
           && hash >>> 32 < endTag) {
@@ -273,13 +281,23 @@ public final class LongTable {
    * the first page. Returns the next cursor, or 0 after the last page.
    */
   public long collectPage(long cursor, int count, LongList output) {
-    return collectPage(cursor, count, 0, output);
+    return collectPage(cursor, count, 0, null, output);
   }
 
   /** Omits the hashes with a stamp below {@code minStamp}, which is 0 in a table without stamps. */
   long collectPage(long cursor, int count, long minStamp, LongList output) {
+    return collectPage(cursor, count, 2, minStamp == 0 ? null : stamp -> stamp >= minStamp, output);
+  }
+
+  /** Omits the hashes whose values fail {@code filter}, which may also get removed values. */
+  long collectPageByValue(long cursor, int count, LongPredicate filter, LongList output) {
+    return collectPage(cursor, count, 1, filter, output);
+  }
+
+  private long collectPage(
+      long cursor, int count, int word, @Nullable LongPredicate filter, LongList output) {
     long end = Math.min(TAG_LIMIT, cursor + TAG_LIMIT * count / Math.max(1, size) + 1);
-    collectRange(cursor, end, minStamp, output);
+    collectRange(cursor, end, word, filter, output);
     return end % TAG_LIMIT;
   }
 

@@ -105,6 +105,8 @@ final class RecordHeap {
   // The size classes that have a current page.
   private int sizeClassCount;
   private int evacuatingCount;
+  // A bit for each PAGE_BYTES of the evacuating allocations, modulo its length, a power of two.
+  private long[] evacuationFilter = new long[1];
   private volatile int slackDivisor = SLACK_DIVISOR;
 
   void setTight(boolean isTight) {
@@ -300,6 +302,23 @@ final class RecordHeap {
     return handle > 0 && getAllocation(handle).isEvacuating;
   }
 
+  /** If not, {@link #needsRelocation} is false. It needs no search, and takes any number. */
+  boolean mayNeedRelocation(long handle) {
+    long bitIndex = getAddress(handle) / PAGE_BYTES;
+    return (evacuationFilter[getFilterIndex(bitIndex)] & (1L << bitIndex)) != 0;
+  }
+
+  private int getFilterIndex(long bitIndex) {
+    return (int) (bitIndex >>> 6) & (evacuationFilter.length - 1);
+  }
+
+  private void addToEvacuationFilter(MemorySegment memory) {
+    long lastBitIndex = (memory.address() + memory.byteSize() - 1) / PAGE_BYTES;
+    for (long bitIndex = memory.address() / PAGE_BYTES; bitIndex <= lastBitIndex; bitIndex++) {
+      evacuationFilter[getFilterIndex(bitIndex)] |= 1L << bitIndex;
+    }
+  }
+
   /** Selects the emptiest allocations for release. */
   void startEvacuation() {
     List<Allocation> candidates = new ArrayList<>(allocations);
@@ -314,6 +333,9 @@ final class RecordHeap {
     // An evacuation may allocate all that it moves before it releases any memory.
     long pageBytes = (long) pageCount * PAGE_BYTES;
     long budgetBytes = Math.max(pageBytes / 2, pageBytes - liveCellBytes) / slackDivisor;
+    if (!isEvacuating()) {
+      evacuationFilter = new long[Integer.highestOneBit(pageCount / 8 + 1)];
+    }
     for (Allocation allocation : candidates) {
       if (isEvacuating() && allocation.liveBytes > budgetBytes) {
         break;
@@ -321,6 +343,7 @@ final class RecordHeap {
       budgetBytes -= allocation.liveBytes;
       allocation.isEvacuating = true;
       evacuatingCount++;
+      addToEvacuationFilter(allocation.memory);
       releaseIfEmpty(allocation);
     }
     emptyPages.removeIf(page -> page.allocation.isEvacuating);

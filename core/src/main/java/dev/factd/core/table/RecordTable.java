@@ -129,7 +129,11 @@ public final class RecordTable {
         remaining -= COMPACTION_PAGE_SIZE) {
       page.clear();
       compactionCursor =
-          collectPage(compactionCursor, Math.min(remaining, COMPACTION_PAGE_SIZE), page);
+          handles.collectPageByValue(
+              compactionCursor,
+              Math.min(remaining, COMPACTION_PAGE_SIZE),
+              heap::mayNeedRelocation,
+              page);
       page.removeIf((long hash) -> !heap.needsRelocation(handles.get(hash)));
       prefetchAll(page);
       for (int index = 0; index < page.size(); index++) {
