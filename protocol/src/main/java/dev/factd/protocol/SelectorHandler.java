@@ -89,9 +89,13 @@ public class SelectorHandler implements IoHandler {
   @Override
   public final void wakeup() {
     if (isWaiting.get() && isWaiting.compareAndSet(true, false)) {
+      onSignal();
       selector.wakeup();
     }
   }
+
+  /** Runs on the thread that is about to end a wait. */
+  protected void onSignal() {}
 
   @Override
   public final IoRegistration register(IoHandle handle) throws IOException {

@@ -1,5 +1,6 @@
 package dev.factd.worker;
 
+import com.google.common.primitives.Longs;
 import dev.factd.client.FactdException;
 import dev.factd.client.internal.Cluster;
 import dev.factd.client.internal.NodeConnection;
@@ -66,6 +67,7 @@ final class Dispatcher {
 
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Pacer pacer = new Pacer(FLUSH_REFILL_NANOS);
+  private long flushIntervalNanos = FLUSH_INTERVAL_NANOS;
   private long tickNanos = System.nanoTime();
   private long slotFreedNanos = System.nanoTime();
   private int offeredSlotCount;
@@ -186,6 +188,11 @@ final class Dispatcher {
   }
 
   private void acceptLeases(WorkStream stream, LeaseBatch batch, long nowNanos) {
+    flushIntervalNanos =
+        Longs.constrainToRange(
+            TimeUnit.MICROSECONDS.toNanos(batch.getResultIntervalMicros()),
+            FLUSH_INTERVAL_NANOS,
+            TICK_INTERVAL.toNanos());
     List<Task> newTasks = new ArrayList<>(batch.getLeasesCount());
     for (Lease lease : batch.getLeasesList()) {
       int timeoutMillis = hello.getFunctions(lease.getFunctionIndex()).getTimeoutMs();
@@ -234,7 +241,7 @@ final class Dispatcher {
 
   private void flushResultsWhenDue() {
     long nowNanos = System.nanoTime();
-    long delayNanos = pacer.getDelayNanos(FLUSH_INTERVAL_NANOS, nowNanos);
+    long delayNanos = pacer.getDelayNanos(flushIntervalNanos, nowNanos);
     if (delayNanos > 0) {
       cluster.schedule(this::flushResults, delayNanos);
     } else if (nowNanos - tickNanos >= TICK_INTERVAL.toNanos() && !isStopping()) {

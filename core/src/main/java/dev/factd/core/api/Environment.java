@@ -34,6 +34,11 @@ public interface Environment {
   /** Permits a delay of later messages, other than barrier messages, in order to batch them. */
   default void setFlushInterval(long intervalNanos) {}
 
+  /** Returns how long the node's threads have recently waited for a core after a wake-up. */
+  default long measureWakeupDelayNanos() {
+    return 0;
+  }
+
   /**
    * Reports each new layout, on the node loop. The environment connects to its nodes, ignores its
    * former nodes and saves it in the background. If this node is a former one, it has stopped.

@@ -38,6 +38,9 @@ public final class LeaderLog {
 
     /** Returns the size at which an entry takes no further operation. */
     int getMaxEntryBytes();
+
+    /** See {@link dev.factd.core.root.Pacing#getBatchIntervalNanos}. */
+    long getBatchIntervalNanos();
   }
 
   private static final int MAX_ENTRIES_IN_FLIGHT = 2;
@@ -238,10 +241,10 @@ public final class LeaderLog {
         || batchesInFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
       return;
     }
-    long delayNanos =
-        pacer.getDelayNanos(
-            openBatch.isAwaited ? AWAITED_ENTRY_INTERVAL_NANOS : ENTRY_INTERVAL_NANOS,
-            loop.getNanoTime());
+    long intervalNanos =
+        (openBatch.isAwaited ? AWAITED_ENTRY_INTERVAL_NANOS : ENTRY_INTERVAL_NANOS)
+            + 2 * listener.getBatchIntervalNanos();
+    long delayNanos = pacer.getDelayNanos(intervalNanos, loop.getNanoTime());
     if (delayNanos <= 0) {
       flush.queueRun();
     } else {

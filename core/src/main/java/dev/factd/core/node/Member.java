@@ -231,6 +231,7 @@ final class Member implements ShardHost, RootListener {
     }
     root.tick();
     rollouts.tick();
+    getBarrier().getPacing().setWakeupDelay(environment.measureWakeupDelayNanos());
     environment.setFlushInterval(getBarrier().getPacing().getFlushIntervalNanos());
     directory.tick();
     calls.tick(getBarrier().isHealthy(), getBarrier().getPacing().getReadTimeoutNanos());

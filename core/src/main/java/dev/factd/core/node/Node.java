@@ -400,6 +400,7 @@ public final class Node implements NodeApi {
                 member.loop,
                 member.getMemoryAdmission().getBudgets(),
                 definingReads,
+                member.getBarrier().getPacing(),
                 monitored));
   }
 

@@ -8,6 +8,7 @@ import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.repair.worker.ResultList;
 import dev.factd.core.repair.worker.WorkRequests;
 import dev.factd.core.repair.worker.WorkerSession;
+import dev.factd.core.root.Pacing;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.Limits;
@@ -29,6 +30,7 @@ final class WorkStream implements Session<WorkRequest> {
   private final EventLoop loop;
   private final Sink<WorkResponse> sink;
   private final HeapBudgets budgets;
+  private final Pacing pacing;
   private final DefiningReads definingReads;
   private @Nullable WorkerSession session;
   private boolean isClosed;
@@ -38,8 +40,10 @@ final class WorkStream implements Session<WorkRequest> {
       EventLoop loop,
       HeapBudgets budgets,
       DefiningReads definingReads,
+      Pacing pacing,
       Sink<WorkResponse> sink) {
     this.definingReads = definingReads;
+    this.pacing = pacing;
     this.shards = shards;
     this.loop = loop;
     this.budgets = budgets;
@@ -76,7 +80,8 @@ final class WorkStream implements Session<WorkRequest> {
     Requests.require(
         hello.getFunctionsList().stream().map(FunctionOffer::getVersion).allMatch(v -> v > 0),
         "a function version must be between 1 and " + Integer.MAX_VALUE);
-    WorkerSession worker = new WorkerSession(hello, sink, loop.getNanoTime());
+    WorkerSession worker =
+        new WorkerSession(hello, sink, pacing::getBatchIntervalNanos, loop.getNanoTime());
     session = worker;
     shards.getWorkerSessions().addSession(worker, budgets);
     shards.runOnLeaders(leader -> leader.getRepairs().addWorker(worker));

@@ -37,6 +37,9 @@ public final class Barrier {
    */
   private static final long RELAY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
+  /** After a round with fewer waiters, a delay would collect few others. */
+  private static final int MIN_PACED_WAITER_COUNT = 3;
+
   /** A group leader's claim to lead in {@code term}. */
   public record LeaderClaim(int groupId, long term, Quorum quorum) {}
 
@@ -61,6 +64,7 @@ public final class Barrier {
   private final Pacing pacing = new Pacing();
   private final WaiterQueue waiters;
   private final CoalescedTask roundStart;
+  private final CoalescedTask roundTimer;
   private final Pacer roundPacer = new Pacer(ROUND_INTERVAL_NANOS);
   private final CoalescedTask deferralTimer;
   private final LeadershipChecks leadershipChecks;
@@ -88,6 +92,10 @@ public final class Barrier {
   private LongSupplier fenceCounter = () -> 0;
   private long fenceCount;
 
+  // The waiters of the last round, and those that have arrived since its start.
+  private int sharedWaiterCount;
+  private int newWaiterCount;
+
   private boolean isRoundNeeded;
   private boolean hasDeferredWaiter;
   private volatile boolean isHealthy;
@@ -106,6 +114,7 @@ public final class Barrier {
     this.replies = replies;
     this.host = host;
     this.roundStart = new CoalescedTask(loop, this::startRoundIfDue);
+    this.roundTimer = new CoalescedTask(loop, this::startRoundIfDue);
     this.deferralTimer = new CoalescedTask(loop, this::requestDeferredRound);
     String message = "node " + nodeId + " has not caught up with a majority of the root voters";
     this.waiters = new WaiterQueue(message);
@@ -165,6 +174,7 @@ public final class Barrier {
   }
 
   private Waiter createWaiter(Runnable onSuccess, Consumer<RequestException> onFailure) {
+    newWaiterCount++;
     return new Waiter(startedRound + 1, loop.getNanoTime(), onSuccess, onFailure);
   }
 
@@ -180,9 +190,15 @@ public final class Barrier {
     }
   }
 
-  /** Waiters share the next round while one is in flight, unless that takes long. */
+  /**
+   * Waiters share the next round while one is in flight, unless that takes long, and during the
+   * batch interval.
+   */
   private void startRoundIfDue() {
-    if (isRoundNeeded
+    long remainingNanos = startedNanos + pacing.getBatchIntervalNanos() - loop.getNanoTime();
+    if (isRoundNeeded && remainingNanos > 0 && sharedWaiterCount >= MIN_PACED_WAITER_COUNT) {
+      roundTimer.scheduleRun(remainingNanos);
+    } else if (isRoundNeeded
         && (majorityRound == startedRound
             || (isHealthy && loop.getNanoTime() - startedNanos >= pacing.getOverlapNanos()))) {
       startRound();
@@ -193,6 +209,8 @@ public final class Barrier {
     discardRoundsAfterFence();
     isRoundNeeded = false;
     hasDeferredWaiter = false;
+    sharedWaiterCount = newWaiterCount;
+    newWaiterCount = 0;
     startedNanos = loop.getNanoTime();
     roundPacer.recordFlush(startedNanos);
     if (completedRound == startedRound) {

@@ -1,10 +1,11 @@
 package dev.factd.core.root;
 
+import com.google.common.primitives.Longs;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The intervals that follow from the barrier's round trip. They affect no guarantee. The node loop
- * writes, and any thread reads. See journal/message-load.md.
+ * The intervals that follow from the barrier's round trip and from a lack of CPU time. They affect
+ * no guarantee. The node loop writes, and any thread reads. See journal/message-load.md.
  */
 public final class Pacing {
   /** The longest time for which a barrier round or a root entry waits for the previous one. */
@@ -31,6 +32,12 @@ public final class Pacing {
   // One node's copies of the root entries in flight. More would queue heartbeats behind them.
   private static final long MAX_ROOT_EGRESS_BYTES = 8 << 20;
 
+  /** A wake-up can take this long on a machine with idle cores. */
+  public static final long TOLERATED_WAKEUP_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+
+  private static final int BATCH_INTERVAL_PER_WAKEUP_DELAY = 25;
+
+  private volatile long batchIntervalNanos;
   private volatile int nodeCount;
   // The most copies of a root entry that one node sends.
   private volatile int maxCopyCount = 1;
@@ -62,6 +69,24 @@ public final class Pacing {
     lastSampleNanos = sampleNanos;
   }
 
+  /** {@code delayNanos} is the time for which a woken thread of this node waits for a core. */
+  public void setWakeupDelay(long delayNanos) {
+    batchIntervalNanos =
+        Math.clamp(
+            BATCH_INTERVAL_PER_WAKEUP_DELAY * (delayNanos - TOLERATED_WAKEUP_DELAY_NANOS),
+            0,
+            MAX_FLUSH_INTERVAL_NANOS);
+  }
+
+  /**
+   * Returns the least time between two batches of any stage, which is 0 while the node has idle
+   * cores. Waiting in a batch saves CPU time, and waiting in a run queue does not. See
+   * journal/saturation.md.
+   */
+  public long getBatchIntervalNanos() {
+    return batchIntervalNanos;
+  }
+
   /** Returns how long a read from a shard's leader may take, beyond any wait for a repair. */
   public long getReadTimeoutNanos() {
     return readTimeoutNanos;
@@ -84,7 +109,8 @@ public final class Pacing {
 
   /** Returns the least time between two writes to a connection, which is 0 on a fast network. */
   public long getFlushIntervalNanos() {
-    long intervalNanos = Math.max(nodeCount * FLUSH_NANOS_PER_NODE, roundTripNanos * 2 / 3);
+    long intervalNanos =
+        Longs.max(nodeCount * FLUSH_NANOS_PER_NODE, roundTripNanos * 2 / 3, batchIntervalNanos);
     return intervalNanos < MIN_FLUSH_INTERVAL_NANOS
         ? 0
         : Math.min(intervalNanos, MAX_FLUSH_INTERVAL_NANOS);

@@ -267,6 +267,11 @@ public final class ShardLeader implements LeaderLog.Listener {
     return replica.host.getMemoryAdmission().getBudgets().getMaxEntryBytes();
   }
 
+  @Override
+  public long getBatchIntervalNanos() {
+    return replica.host.getBarrier().getPacing().getBatchIntervalNanos();
+  }
+
   public ShardRepairs getRepairs() {
     return repairs;
   }

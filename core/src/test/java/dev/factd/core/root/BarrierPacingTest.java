@@ -6,6 +6,7 @@ import dev.factd.consensus.Quorum;
 import dev.factd.core.api.ManualLoop;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.wire.Sync;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +50,29 @@ class BarrierPacingTest implements Barrier.Host {
     loop.runFor(1_500_000);
 
     assertThat(deferredCheck).isCompleted();
+  }
+
+  @Test
+  void concurrentChecksShareOneRoundForEachBatchInterval() {
+    barrier.getPacing().setWakeupDelay(5_000_000);
+    long previousRound = lastRound;
+    List<CompletableFuture<Void>> checks = new ArrayList<>();
+    for (int millis = 0; millis < 100; millis++) {
+      checks.addAll(List.of(startCheck(false), startCheck(false), startCheck(true)));
+      loop.runFor(1_000_000);
+    }
+    loop.runFor(barrier.getPacing().getBatchIntervalNanos());
+
+    assertThat(checks).allMatch(CompletableFuture::isDone);
+    assertThat(lastRound - previousRound).isBetween(9L, 12L);
+  }
+
+  @Test
+  void sequentialChecksIgnoreTheBatchInterval() {
+    barrier.getPacing().setWakeupDelay(5_000_000);
+    for (int count = 0; count < 10; count++) {
+      assertThat(startCheck(true)).isCompleted();
+    }
   }
 
   private CompletableFuture<Void> startCheck(boolean isUrgent) {

@@ -20,6 +20,7 @@ final class ConnectionPool {
   private final LoopThread homeThread;
   private final ThreadFactory threadFactory;
   private final long pollIntervalNanos;
+  private final WakeupDelay wakeupDelay;
   private final AtomicInteger connectionCount = new AtomicInteger();
   private volatile List<LoopThread> activeThreads = List.of();
   private volatile long sampledNanos = System.nanoTime();
@@ -32,7 +33,9 @@ final class ConnectionPool {
   private final PoolSizer sizer;
   private int threadCount;
 
-  ConnectionPool(String threadName, LoopThread homeThread, long pollIntervalNanos) {
+  ConnectionPool(
+      String threadName, LoopThread homeThread, long pollIntervalNanos, WakeupDelay wakeupDelay) {
+    this.wakeupDelay = wakeupDelay;
     this.homeThread = homeThread;
     this.pollIntervalNanos = pollIntervalNanos;
     threadFactory = new DefaultThreadFactory(threadName);
@@ -70,12 +73,13 @@ final class ConnectionPool {
   /** Every socket event calls it, so an idle node needs no timer. */
   void resizeIfDue() {
     long nowNanos = System.nanoTime();
-    if (nowNanos - sampledNanos < LoopBalancer.PERIOD_NANOS || !lock.tryLock()) {
+    long periodNanos = LoopBalancer.computePeriodNanos(wakeupDelay.getMeanNanos());
+    if (nowNanos - sampledNanos < periodNanos || !lock.tryLock()) {
       return;
     }
     try {
       long elapsedNanos = nowNanos - sampledNanos;
-      if (elapsedNanos >= LoopBalancer.PERIOD_NANOS) {
+      if (elapsedNanos >= periodNanos) {
         sampledNanos = nowNanos;
         resizePool(elapsedNanos);
       }
@@ -101,7 +105,7 @@ final class ConnectionPool {
   private void activateThreads(int count) {
     threadCount = count;
     while (startedThreads.size() <= threadCount) {
-      startedThreads.add(new LoopThread(threadFactory, pollIntervalNanos));
+      startedThreads.add(new LoopThread(threadFactory, pollIntervalNanos, wakeupDelay::addSample));
     }
     activeThreads =
         threadCount == 0

@@ -24,12 +24,14 @@ public final class EventLoops implements Closeable {
 
   private final LoopThread nodeThread =
       new LoopThread(ThreadPriority.wrapFactory(new DefaultThreadFactory("node")), 0);
+  private final WakeupDelay wakeupDelay = new WakeupDelay(System.nanoTime());
   private final ShardThreads shardThreads =
-      new ShardThreads(Runtime.getRuntime().availableProcessors(), nodeThread);
+      new ShardThreads(Runtime.getRuntime().availableProcessors(), nodeThread, wakeupDelay);
   private final ConnectionPool clientPool =
-      new ConnectionPool("client-io", nodeThread, CLIENT_POLL_INTERVAL_NANOS);
+      new ConnectionPool("client-io", nodeThread, CLIENT_POLL_INTERVAL_NANOS, wakeupDelay);
   private final ConnectionPool workerPool =
-      new ConnectionPool("worker-io", shardThreads.getThread(0), ShardThreads.POLL_INTERVAL_NANOS);
+      new ConnectionPool(
+          "worker-io", shardThreads.getThread(0), ShardThreads.POLL_INTERVAL_NANOS, wakeupDelay);
 
   /** Its own thread never starts. */
   private final IoEventLoopGroup connectionLoops =
@@ -48,6 +50,10 @@ public final class EventLoops implements Closeable {
   /** Returns a group that gives each channel a {@link ConnectionLoop} of its own. */
   public IoEventLoopGroup getConnectionLoops() {
     return connectionLoops;
+  }
+
+  long measureWakeupDelayNanos() {
+    return wakeupDelay.updateMeanNanos(System.nanoTime());
   }
 
   EventLoop getNodeLoop() {

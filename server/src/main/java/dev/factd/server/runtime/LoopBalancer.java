@@ -1,5 +1,6 @@
 package dev.factd.server.runtime;
 
+import dev.factd.core.root.Pacing;
 import java.util.Collection;
 
 /**
@@ -54,11 +55,24 @@ final class LoopBalancer {
     }
   }
 
+  private static final int PERIOD_PER_WAKEUP_DELAY = 100;
+
   private final int threadCount;
   private long nanosSinceSpread;
 
   LoopBalancer(int threadCount) {
     this.threadCount = threadCount;
+  }
+
+  /**
+   * A preempted thread counts as busy, but further threads would find no idle core, and would split
+   * its batches. So the period is much longer than a thread waits for a core.
+   */
+  static long computePeriodNanos(long wakeupDelayNanos) {
+    return Math.clamp(
+        PERIOD_PER_WAKEUP_DELAY * (wakeupDelayNanos - Pacing.TOLERATED_WAKEUP_DELAY_NANOS),
+        PERIOD_NANOS,
+        SETTLING_NANOS / 2);
   }
 
   /** Returns whether a loop has moved. {@code elapsedNanos} have passed since the last call. */

@@ -4,9 +4,11 @@ import dev.factd.core.api.EventLoop;
 import dev.factd.protocol.Pacer;
 import dev.factd.protocol.SelectorHandler;
 import io.netty.channel.SingleThreadIoEventLoop;
+import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,12 @@ final class LoopThread extends SingleThreadIoEventLoop {
 
   /** With a {@code pollIntervalNanos} of 0, every event wakes the thread. */
   LoopThread(ThreadFactory threadFactory, long pollIntervalNanos) {
-    super(null, threadFactory, _ -> new SelectorHandler());
+    this(threadFactory, pollIntervalNanos, _ -> {});
+  }
+
+  /** {@code delayListener} gets the time from each signal of another thread to its wake-up. */
+  LoopThread(ThreadFactory threadFactory, long pollIntervalNanos, LongConsumer delayListener) {
+    super(null, threadFactory, _ -> new TimedSelectorHandler(delayListener));
     this.pollIntervalNanos = pollIntervalNanos;
     pacer = new Pacer(pollIntervalNanos);
   }
@@ -119,5 +126,29 @@ final class LoopThread extends SingleThreadIoEventLoop {
   private void addBusyTime(long durationNanos) {
     long previousNanos = busyNanos;
     busyNanos = previousNanos + durationNanos;
+  }
+
+  private static final class TimedSelectorHandler extends SelectorHandler {
+    private final LongConsumer delayListener;
+    private volatile long signalNanos = System.nanoTime();
+
+    TimedSelectorHandler(LongConsumer delayListener) {
+      this.delayListener = delayListener;
+    }
+
+    @Override
+    protected void onSignal() {
+      signalNanos = System.nanoTime();
+    }
+
+    @Override
+    protected void waitForEvents(long timeoutMillis) throws IOException {
+      long previousNanos = signalNanos;
+      super.waitForEvents(timeoutMillis);
+      long lastNanos = signalNanos;
+      if (lastNanos != previousNanos) {
+        delayListener.accept(System.nanoTime() - lastNanos);
+      }
+    }
   }
 }

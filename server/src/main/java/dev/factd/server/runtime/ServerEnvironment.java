@@ -155,6 +155,11 @@ public final class ServerEnvironment implements Environment {
     transport.setFlushInterval(intervalNanos);
   }
 
+  @Override
+  public long measureWakeupDelayNanos() {
+    return loops.measureWakeupDelayNanos();
+  }
+
   private Lane selectLane(PeerMessage message) {
     boolean isLookup = message.getShardRequest().hasLookup() || message.getShardReply().hasLookup();
     if (message.hasSync()

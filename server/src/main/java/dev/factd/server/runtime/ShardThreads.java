@@ -26,6 +26,7 @@ final class ShardThreads implements GroupThreads {
       Map.of(LeaderDirectory.ROOT_GROUP, NODE_THREAD_INDEX);
 
   private final int threadCount;
+  private final WakeupDelay wakeupDelay;
   private final LoopBalancer balancer;
   private final Lock balancerLock = new ReentrantLock();
   private final ThreadFactory threadFactory = new DefaultThreadFactory("shard");
@@ -37,7 +38,8 @@ final class ShardThreads implements GroupThreads {
   private volatile long periodNanos = LoopBalancer.PERIOD_NANOS;
   private volatile long balancedNanos = System.nanoTime();
 
-  ShardThreads(int coreCount, LoopThread nodeThread) {
+  ShardThreads(int coreCount, LoopThread nodeThread, WakeupDelay wakeupDelay) {
+    this.wakeupDelay = wakeupDelay;
     threadCount = Math.min(coreCount, NODE_THREAD_INDEX);
     threads.put(NODE_THREAD_INDEX, nodeThread);
     balancer = new LoopBalancer(threadCount);
@@ -54,7 +56,8 @@ final class ShardThreads implements GroupThreads {
     return thread != null
         ? thread
         : threads.computeIfAbsent(
-            localIndex, _ -> new LoopThread(threadFactory, POLL_INTERVAL_NANOS));
+            localIndex,
+            _ -> new LoopThread(threadFactory, POLL_INTERVAL_NANOS, wakeupDelay::addSample));
   }
 
   @Override
@@ -77,7 +80,9 @@ final class ShardThreads implements GroupThreads {
       if (elapsedNanos >= periodNanos) {
         balancedNanos = nowNanos;
         periodNanos =
-            Math.max(LoopBalancer.PERIOD_NANOS, assignmentsByGroup.size() * PERIOD_NANOS_PER_LOOP);
+            Math.max(
+                LoopBalancer.computePeriodNanos(wakeupDelay.getMeanNanos()),
+                assignmentsByGroup.size() * PERIOD_NANOS_PER_LOOP);
         if (balancer.balanceLoops(assignmentsByGroup.values(), elapsedNanos)) {
           publishThreadIndexes();
         }

@@ -81,7 +81,7 @@ final class EventLoopsTest {
 
   @Test
   void shardKeepsTheOrderOfItsTasksWhenItChangesItsThread() {
-    ShardThreads threads = new ShardThreads(2, new LoopThread(Thread::new, 0));
+    ShardThreads threads = new ShardThreads(2, new LoopThread(Thread::new, 0), new WakeupDelay(0));
     Set<Thread> usedThreads = ConcurrentHashMap.newKeySet();
     List<List<Integer>> sequences = List.of(new ArrayList<>(), new ArrayList<>());
     List<Integer> expected = IntStream.range(0, 1_000).boxed().toList();

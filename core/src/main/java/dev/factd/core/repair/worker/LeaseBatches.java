@@ -6,6 +6,7 @@ import dev.factd.protocol.LeaseBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The leases that a step of the scheduler has granted, as the bytes of one {@link LeaseBatch} for
@@ -48,6 +49,11 @@ final class LeaseBatches {
       ByteWriter batch = Objects.requireNonNull(link.unsentLeases);
       ProtoFields.writeVarint(batch, LeaseBatch.SHARD_FIELD_NUMBER, shard);
       ProtoFields.writeVarint(batch, LeaseBatch.TERM_FIELD_NUMBER, term);
+      long intervalMicros = TimeUnit.NANOSECONDS.toMicros(link.session.getBatchIntervalNanos());
+      if (intervalMicros > 0) {
+        ProtoFields.writeVarint(
+            batch, LeaseBatch.RESULT_INTERVAL_MICROS_FIELD_NUMBER, intervalMicros);
+      }
       link.session.sendLeases(batch.takeBytes(), link.hasUrgentLease, now);
       link.unsentLeases = null;
       link.unsentLeaseCount = 0;

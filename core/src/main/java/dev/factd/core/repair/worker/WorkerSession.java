@@ -18,6 +18,7 @@ import dev.factd.protocol.WorkerHello;
 import dev.factd.protocol.WorkerInfo;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** One worker's stream to this node. The stream's thread writes, and shard leaders read. */
 public final class WorkerSession {
@@ -36,6 +37,7 @@ public final class WorkerSession {
   private final Set<String> functionNames;
   private final long leaseNanos;
   private final Pacer pacer;
+  private final LongSupplier batchIntervalNanos;
   private volatile int capacity = UNDECLARED;
   private volatile int slotCount = UNDECLARED;
   private volatile int heldLeaseCount;
@@ -45,7 +47,12 @@ public final class WorkerSession {
   // Leases granted up to this time expired during a silence, and no later message renews them.
   private volatile long expiredThroughNanos;
 
-  public WorkerSession(WorkerHello hello, Session.Sink<WorkResponse> sink, long now) {
+  public WorkerSession(
+      WorkerHello hello,
+      Session.Sink<WorkResponse> sink,
+      LongSupplier batchIntervalNanos,
+      long now) {
+    this.batchIntervalNanos = batchIntervalNanos;
     this.hello = hello;
     this.sink = sink;
     this.functionsHash =
@@ -124,12 +131,18 @@ public final class WorkerSession {
     return heldLeaseCount;
   }
 
+  long getBatchIntervalNanos() {
+    return batchIntervalNanos.getAsLong();
+  }
+
   /** On a busy stream, a short delay lets the leases of the node's shards share one message. */
   void sendLeases(byte[] encodedBatch, boolean isUrgent, long now) {
     sink.sendEncodedResponse(
         EncodedResponse.of(
             WorkResponse.getDefaultInstance(), WorkResponse.LEASES_FIELD_NUMBER, encodedBatch),
-        isUrgent ? 0 : pacer.reserveFlush(LEASE_INTERVAL_NANOS, now));
+        isUrgent
+            ? 0
+            : pacer.reserveFlush(Math.max(LEASE_INTERVAL_NANOS, getBatchIntervalNanos()), now));
   }
 
   /** Sends a response without inputs. */

@@ -90,7 +90,7 @@ class WorkerAffinityTest {
   private static WorkerLink createLink(int workerId) {
     Session.Sink<WorkResponse> sink = Reflection.newProxy(Session.Sink.class, (_, _, _) -> null);
     WorkerHello hello = WorkerHello.newBuilder().setWorkerId(workerId).build();
-    WorkerLink link = new WorkerLink(new WorkerSession(hello, sink, 0), SHARD);
+    WorkerLink link = new WorkerLink(new WorkerSession(hello, sink, () -> 0, 0), SHARD);
     link.isAdmitted = true;
     return link;
   }
