@@ -3,6 +3,7 @@ package dev.factd.core.node;
 import static java.util.stream.Collectors.joining;
 
 import dev.factd.core.api.Environment;
+import dev.factd.core.placement.LagPenalties;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.LeaderPlanner;
 import dev.factd.core.placement.LeaderPlanner.NodeLoad;
@@ -17,8 +18,10 @@ import dev.factd.core.wire.Leadership;
 import dev.factd.core.wire.Placement;
 import dev.factd.protocol.NodeInfo;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -33,6 +36,9 @@ final class LeaderBalancer {
   /** The transfers of one plan end, and reach the directory, before the next plan counts them. */
   private static final int TICKS_PER_UNLOADING = 15;
 
+  /** A new leader needs this time to make up for the transfer, and keeps its shard meanwhile. */
+  private static final long MIN_TENURE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   /** A transfer of the root leadership interrupts all writes. */
   private static final int MIN_ROOT_TICK_COUNT = 200;
 
@@ -43,6 +49,9 @@ final class LeaderBalancer {
   private final Environment environment;
   private final LeaderDirectory directory;
   private List<LeaderMove> plannedMoves = List.of();
+  private final LagPenalties penalties = new LagPenalties();
+  private final Map<Integer, Long> moveNanosByShard = new HashMap<>();
+  private long planNanos;
   private int remainingTickCount;
   // Since this node became the root leader, or last tried to transfer that role.
   private long rootTickCount;
@@ -51,6 +60,7 @@ final class LeaderBalancer {
     this.member = member;
     this.environment = environment;
     this.directory = member.directory;
+    this.planNanos = member.loop.getNanoTime();
   }
 
   void fillHeartbeat(Heartbeat.Builder heartbeat) {
@@ -92,42 +102,54 @@ final class LeaderBalancer {
   }
 
   private void planMoves() {
-    ClusterLayout layout = member.getLayout();
+    long now = member.loop.getNanoTime();
+    moveNanosByShard.values().removeIf(moveNanos -> now - moveNanos > MIN_TENURE_NANOS);
+    List<ShardLeadership> leaderships = listLeaderships();
+    penalties.recordBacklogs(
+        leaderships.stream().filter(led -> !moveNanosByShard.containsKey(led.shard())).toList(),
+        Math.min(now - planNanos, MIN_TENURE_NANOS) / 1e9);
+    planNanos = now;
     Map<Integer, NodeLoad> nodes = new TreeMap<>();
-    for (NodeInfo node : layout.getNodesList()) {
+    for (NodeInfo node : member.getLayout().getNodesList()) {
       nodes.put(node.getId(), describeNode(node));
     }
+    List<LeaderMove> moves = LeaderPlanner.planMoves(nodes, leaderships);
+    if (!moves.isEmpty() && !moves.equals(plannedMoves) && isPlanShared()) {
+      reportPlan(describeMoves(moves), nodes);
+    }
+    plannedMoves = moves;
+    if (moves.stream().allMatch(LeaderMove::getIsReturn)) {
+      remainingTickCount = TICKS_PER_PLAN;
+    } else {
+      remainingTickCount = TICKS_PER_UNLOADING;
+      moves.forEach(move -> moveNanosByShard.put(move.getShard(), now));
+    }
+    moveRootLeadership(nodes);
+  }
+
+  private List<ShardLeadership> listLeaderships() {
+    ClusterLayout layout = member.getLayout();
+    Set<Integer> nodeIds = Set.copyOf(Layouts.listNodeIds(layout));
     List<ShardLeadership> leaderships = new ArrayList<>();
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       int groupId = LeaderDirectory.getGroupId(shard);
       int leaderId = directory.getLeaderId(groupId);
       Leadership leadership = directory.getLeadership(groupId);
       Placement placement = layout.getShards(shard);
-      if (leadership != null && nodes.containsKey(leaderId)) {
-        List<Integer> candidateIds =
-            placement.getReplicasList().stream()
-                .filter(id -> !Layouts.isMoving(placement))
-                .filter(leadership.getVotersList()::contains)
-                .toList();
+      if (leadership != null && nodeIds.contains(leaderId)) {
+        boolean mayMove = !Layouts.isMoving(placement) && !moveNanosByShard.containsKey(shard);
         leaderships.add(
             new ShardLeadership(
                 shard,
                 leaderId,
                 placement.getReplicas(0),
-                candidateIds,
+                placement.getReplicasList().stream()
+                    .filter(id -> mayMove && leadership.getVotersList().contains(id))
+                    .toList(),
                 directory.getHeartbeat(leaderId).getBacklogCountsOrDefault(shard, 0)));
       }
     }
-    List<LeaderMove> moves = LeaderPlanner.planMoves(nodes, leaderships);
-    if (!moves.isEmpty() && !moves.equals(plannedMoves) && isPlanShared()) {
-      reportPlan(describeMoves(moves), nodes);
-    }
-    if (moves.stream().allMatch(LeaderMove::getIsReturn)) {
-      moveRootLeadership(nodes);
-    }
-    plannedMoves = moves;
-    remainingTickCount =
-        moves.stream().allMatch(LeaderMove::getIsReturn) ? TICKS_PER_PLAN : TICKS_PER_UNLOADING;
+    return leaderships;
   }
 
   /** One thread of the root leader orders all writes, so only a faster machine can unload it. */
@@ -150,7 +172,7 @@ final class LeaderBalancer {
    */
   double estimateCapacity(int nodeId) {
     double speed = Math.max(MIN_SPEED, 1 - getCpuReport(nodeId).getLostPercent() / 100.0);
-    return speed * speed;
+    return speed * speed * penalties.getCapacityFactor(nodeId);
   }
 
   private CpuReport getCpuReport(int nodeId) {
@@ -196,12 +218,13 @@ final class LeaderBalancer {
     nodes.forEach(
         (nodeId, node) ->
             descriptions.add(
-                "%s: %s groups, backlogs %s, %s%% lost%s%s"
+                "%s: %s groups, backlogs %s, %s%% lost, capacity %s%%%s%s"
                     .formatted(
                         nodeId,
                         directory.getLeadershipCount(nodeId),
                         directory.getHeartbeat(nodeId).getBacklogCountsMap().values(),
                         getCpuReport(nodeId).getLostPercent(),
+                        Math.round(100 * node.capacity()),
                         node.isBusy() ? ", busy" : "",
                         node.acceptsLeaderships() ? "" : ", unavailable")));
     environment.onLeaderPlan(

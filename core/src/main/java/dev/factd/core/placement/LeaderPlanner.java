@@ -36,18 +36,24 @@ public final class LeaderPlanner {
   /** A node with less of the mean capacity gets no leadership: a shard has only one thread. */
   private static final double MIN_DESTINATION_SHARE = 0.6;
 
+  /** A node with less of the mean capacity gives up leaderships whatever their backlog. */
+  private static final double MAX_EVICTION_SHARE = 0.45;
+
   /**
    * A return may raise the cost by this factor in an idle node, and must lower it in a busy one.
    */
   private static final double RETURN_MARGIN = 1.05;
 
-  /**
-   * A leadership weighs 1 for its future repairs, and 1 more for this many stale facts. Their
-   * repair takes about as long as a transfer, so a smaller backlog causes none.
-   */
+  /** A leadership weighs 1 for its future repairs, and 1 more for this many stale facts. */
   private static final double BACKLOG_COUNT_PER_WEIGHT = 10_000;
 
   private static final double MAX_WEIGHT = 10;
+
+  /**
+   * A transfer in a storm delays its shard by the repair of about this many facts. A shard with a
+   * backlog therefore moves only if it is that far behind the median, or on a very slow node.
+   */
+  private static final int MIN_LAG_COUNT = 18_000;
 
   /** The root leader's traffic costs kernel time, which makes any node in that role seem slower. */
   private static final double MIN_ROOT_GAIN = 2;
@@ -62,7 +68,12 @@ public final class LeaderPlanner {
   public record NodeLoad(
       double capacity, int fixedLoad, boolean isBusy, boolean acceptsLeaderships, String cpuSet) {}
 
-  /** {@code candidateIds} are the voters that may lead, and {@code preferredId} may be another. */
+  /**
+   * The present leader of a shard.
+   *
+   * @param candidateIds the voters that may lead, which need not include {@code preferredId}
+   * @param backlogCount the shard's stale facts, or 0 if they are few
+   */
   public record ShardLeadership(
       int shard, int leaderId, int preferredId, List<Integer> candidateIds, int backlogCount) {
     double getWeight() {
@@ -88,7 +99,7 @@ public final class LeaderPlanner {
   private final Map<Integer, NodeLoad> nodes;
   private final List<ShardLeadership> leaderships;
   private final double totalCapacity;
-  private final double minDestinationCapacity;
+  private final double meanCapacity;
   private final Int2DoubleOpenHashMap weights = new Int2DoubleOpenHashMap();
   // By node id. A leadership moves at most once in a plan.
   private final Map<Integer, List<ShardLeadership>> movableLeaderships = new TreeMap<>();
@@ -102,11 +113,21 @@ public final class LeaderPlanner {
             .mapToDouble(NodeLoad::capacity)
             .toArray();
     totalCapacity = Arrays.stream(capacities).sum();
-    minDestinationCapacity = MIN_DESTINATION_SHARE * totalCapacity / Math.max(1, capacities.length);
+    meanCapacity = totalCapacity / Math.max(1, capacities.length);
+    int medianCount = computeMedianBacklog(leaderships);
     for (ShardLeadership leadership : leaderships) {
       weights.addTo(leadership.leaderId(), leadership.getWeight());
-      listMovableLeaderships(leadership.leaderId()).add(leadership);
+      if ((leadership.backlogCount() == 0 && medianCount == 0)
+          || leadership.backlogCount() - medianCount >= MIN_LAG_COUNT
+          || getNode(leadership.leaderId()).capacity() < MAX_EVICTION_SHARE * meanCapacity) {
+        listMovableLeaderships(leadership.leaderId()).add(leadership);
+      }
     }
+  }
+
+  static int computeMedianBacklog(List<ShardLeadership> leaderships) {
+    int[] counts = leaderships.stream().mapToInt(ShardLeadership::backlogCount).sorted().toArray();
+    return counts.length == 0 ? 0 : counts[(counts.length - 1) / 2];
   }
 
   /**
@@ -226,7 +247,10 @@ public final class LeaderPlanner {
     Int2DoubleOpenHashMap weightChanges = new Int2DoubleOpenHashMap();
     for (ShardLeadership leadership : leaderships) {
       Transfer transfer = new Transfer(leadership, leadership.preferredId());
-      if (isPossible(transfer)) {
+      if (isPossible(transfer)
+          && (listMovableLeaderships(leadership.leaderId()).contains(leadership)
+              || !getNode(leadership.leaderId()).isBusy()
+              || sharesCpuSet(leadership.leaderId(), leadership.preferredId()))) {
         returns.add(transfer);
         transfer.moveWeight(weightChanges, 1);
       }
@@ -261,7 +285,7 @@ public final class LeaderPlanner {
         && transfer.leadership().candidateIds().contains(transfer.destinationId())
         && destination != null
         && destination.acceptsLeaderships()
-        && (destination.capacity() >= minDestinationCapacity
+        && (destination.capacity() >= MIN_DESTINATION_SHARE * meanCapacity
             || sharesCpuSet(transfer.leadership().leaderId(), transfer.destinationId()));
   }
 

@@ -319,7 +319,11 @@ public final class RootReplica implements StateMachine {
   public void selectRelay(int nodeId, int fanout) {
     barrier.setRelayId(
         RelayTree.findRelayId(
-            getLayout(), nodeId, fanout, id -> directory.getHealthyNanos(id) >= 0));
+            getLayout(),
+            nodeId,
+            fanout,
+            id -> directory.getHealthyNanos(id) >= 0,
+            id -> directory.getHeartbeat(id).getHealth().getCpu().getLostPercent()));
   }
 
   public void tick() {

@@ -64,13 +64,40 @@ class LeaderPlannerTest {
   void nodeThatLagsInAStormSharesItsBacklogWhateverTheCause() {
     Arrays.fill(backlogCounts, 40_000);
     assertThat(applyPlan()).as("while all have a backlog").isEmpty();
-    Arrays.setAll(backlogCounts, shard -> leaderIds[shard] == 9 ? 3_000 : 0);
+    Arrays.setAll(backlogCounts, shard -> leaderIds[shard] == 9 ? 12_000 : 0);
     assertThat(applyPlan()).as("with a backlog that ends soon").isEmpty();
     Arrays.setAll(backlogCounts, shard -> leaderIds[shard] == 9 ? 30_000 : 0);
 
     applyPlan();
 
     assertThat(countLeaderships(9)).isEqualTo(1);
+  }
+
+  @Test
+  void onlyShardsThatLagOrHaveAVerySlowLeaderMoveInAStorm() {
+    Arrays.fill(backlogCounts, 30_000);
+    setCapacity(7, 0.5);
+    assertThat(applyPlan()).isEmpty();
+
+    setCapacity(7, 0.2);
+
+    assertThat(applyPlan()).isNotEmpty().allMatch(move -> move.getSourceId() == 7);
+  }
+
+  @Test
+  void nodeThatLaggedInAStormStartsTheNextWithFewerShardsUntilThatIsForgotten() {
+    LagPenalties penalties = new LagPenalties();
+    Arrays.setAll(backlogCounts, shard -> leaderIds[shard] == 9 ? 40_000 : 15_000);
+    backlogCounts[3] = 1_000_000;
+    penalties.recordBacklogs(listLeaderships(), 3);
+    Arrays.fill(backlogCounts, 0);
+    penalties.recordBacklogs(listLeaderships(), 10);
+    IntStream.range(0, NODE_COUNT).forEach(id -> setCapacity(id, penalties.getCapacityFactor(id)));
+
+    assertThat(applyPlan()).singleElement().matches(move -> move.getSourceId() == 9);
+
+    penalties.recordBacklogs(listLeaderships(), 300);
+    assertThat(penalties.getCapacityFactor(9)).isGreaterThan(0.99);
   }
 
   @Test
@@ -128,15 +155,17 @@ class LeaderPlannerTest {
   }
 
   private List<LeaderMove> applyPlan() {
-    List<LeaderMove> moves =
-        LeaderPlanner.planMoves(
-            nodes, IntStream.range(0, SHARD_COUNT).mapToObj(this::describeShard).toList());
+    List<LeaderMove> moves = LeaderPlanner.planMoves(nodes, listLeaderships());
     for (LeaderMove move : moves) {
       assertThat(move.getSourceId()).isEqualTo(leaderIds[move.getShard()]);
       assertThat(describeShard(move.getShard()).candidateIds()).contains(move.getDestinationId());
       leaderIds[move.getShard()] = move.getDestinationId();
     }
     return moves;
+  }
+
+  private List<ShardLeadership> listLeaderships() {
+    return IntStream.range(0, SHARD_COUNT).mapToObj(this::describeShard).toList();
   }
 
   private ShardLeadership describeShard(int shard) {
