@@ -132,8 +132,20 @@ public final class DependentSearch {
         && !record.getListedClosure().hasChangedEntry(keyHash, evidence);
   }
 
+  /**
+   * Whether further keys of this search skip the fact. It must then be checked for all its keys,
+   * and not with {@link #isUnaffected}.
+   */
+  public boolean isVisited(long factHash) {
+    return unloggedOwners.contains(factHash >>> 32);
+  }
+
   /** Adds the dependents of a key or a segment. A fact depends on its own key. */
   public void addKey(long hash) {
+    if (KeyHash.getKind(hash) == KeyHash.FUNCTION) {
+      // An evidence key with the same prefix may have visited its sets, and found them unaffected.
+      visitedPrefixes = LongSet.of();
+    }
     if (KeyHash.getKind(hash) == KeyHash.FUNCTION
         && evidence.getEntryBucket(hash) != FunctionBuckets.ALL_BUCKETS) {
       addBucket(evidence.getEntryBucket(hash));

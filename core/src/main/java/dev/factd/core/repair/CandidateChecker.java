@@ -156,7 +156,8 @@ final class CandidateChecker {
 
   private boolean isUnaffected(RecordView record) {
     return DependentSearch.isUnaffected(record, batch.getCauseHash(), term.evidence())
-        && !staleFacts.containsFact(record.getHash());
+        && !staleFacts.containsFact(record.getHash())
+        && !batch.isVisited(record.getHash());
   }
 
   private void checkRecords(LongArrayList hashes) {

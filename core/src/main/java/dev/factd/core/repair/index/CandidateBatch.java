@@ -1,6 +1,8 @@
 package dev.factd.core.repair.index;
 
+import dev.factd.core.index.DependentSearch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The output of the {@link StaleFinder}: facts that may be stale for one reason. It is reused. */
 public final class CandidateBatch {
@@ -19,13 +21,25 @@ public final class CandidateBatch {
   private final LongArrayList factHashes = new LongArrayList();
   private Kind kind = Kind.SUSPECTS;
   private long causeHash;
+  private @Nullable DependentSearch search;
 
   /** Returns the emptied list of facts. */
   LongArrayList reset(Kind kind, long causeHash) {
     this.kind = kind;
     this.causeHash = causeHash;
+    search = null;
     factHashes.clear();
     return factHashes;
+  }
+
+  void fillFromSearch(DependentSearch source, Kind kind, long causeHash) {
+    source.collectBatch(reset(kind, causeHash));
+    search = source;
+  }
+
+  /** See {@link DependentSearch#isVisited}. */
+  public boolean isVisited(long factHash) {
+    return search != null && search.isVisited(factHash);
   }
 
   public Kind getKind() {

@@ -263,7 +263,7 @@ public final class StaleFinder {
   private void advanceJob(ArrayDeque<Job> queue, CandidateBatch batch) {
     Job job = queue.element();
     if (!job.search.isFinished()) {
-      job.search.collectBatch(batch.reset(job.kind, job.cause));
+      batch.fillFromSearch(job.search, job.kind, job.cause);
     } else if (startedKeys.add(job.changedHashes.getLong(job.nextChange))) {
       job.search.prefetchKeyGroup(job.changedHashes, job.nextChange);
       beginChange(job, job.changedHashes.getLong(job.nextChange++), batch);
