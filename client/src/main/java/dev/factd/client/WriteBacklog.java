@@ -49,6 +49,10 @@ final class WriteBacklog {
     receivedOffset.accumulateAndGet(offset, Math::max);
   }
 
+  int getUnfinishedCount() {
+    return unfinishedCount.get();
+  }
+
   boolean isFull() {
     return submittedOffset.get() - receivedOffset.get() >= MAX_UNRECEIVED_BYTES
         || unfinishedBytes.get() >= MAX_UNFINISHED_BYTES

@@ -44,7 +44,10 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   private final AbandonedWrites abandonedWrites;
   private final WriteOverlaps overlaps = new WriteOverlaps();
 
+  final WritePacer pacer = new WritePacer();
+
   private long nextSequence = 1;
+  private boolean isHoldTimerSet;
 
   /** The last known root leader; -1 before the first. */
   private int leaderId = -1;
@@ -102,6 +105,26 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   }
 
   @Override
+  void handleSubmissions() {
+    long nowNanos = System.nanoTime();
+    long delayNanos =
+        pacer.computeDelayNanos(
+            backlog.getUnfinishedCount(), pendingCalls.getShortestTimeoutNanos(), nowNanos);
+    if (delayNanos <= 0 || cluster.isClosed() || pendingCalls.hasFullBatch()) {
+      sendSubmissions();
+    } else if (!isHoldTimerSet) {
+      isHoldTimerSet = true;
+      pendingCalls.recordHold(nowNanos + delayNanos);
+      cluster.schedule(this::handleHoldTimer, delayNanos);
+    }
+  }
+
+  private void handleHoldTimer() {
+    isHoldTimerSet = false;
+    sendSubmissions();
+  }
+
+  @Override
   public void onChange() {
     updateLeader();
     super.onChange();
@@ -119,6 +142,7 @@ final class WritePipeline extends Pipeline<WriteResponse, PendingWrite> {
   void acceptCalls(Batch<PendingWrite> batch, List<PendingWrite> writes) {
     // onChange follows a topology in a later task, and would make these writes look misrouted.
     updateLeader();
+    pacer.recordSend(System.nanoTime());
     for (PendingWrite write : writes) {
       write.batch = batch;
       registerWrite(write);

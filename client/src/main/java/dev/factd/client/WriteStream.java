@@ -163,6 +163,9 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
           || response.getOutcome() == WriteOutcome.WRITE_OUTCOME_CONDITION_FAILED) {
         getNode().getHealth().recordResponse(nowNanos, nowNanos - sent.attempt().sentNanos);
         sent.write().hasAnswer = true;
+        if (response.getHeldMs() == 0) {
+          pipeline.pacer.recordLatency(nowNanos - sent.attempt().sentNanos);
+        }
         pipeline.handleAnswer(sent.attempt(), sent.index(), response, nowNanos);
       } else {
         pipeline.handleFailure(
