@@ -10,9 +10,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which repair gets the next slot. Traffic classes share the slot time by weight, the flows
- * of a class likewise, and a flow goes by rank. The policy has no clock and no side effects. One
- * thread uses an instance.
+ * Decides which repair gets the next slot. Groups of traffic classes share the slot time by weight,
+ * as do the classes of a group and the flows of a class, and a flow goes by rank. The policy has no
+ * clock and no side effects. One thread uses an instance.
  *
  * <p>{@link #peekRepair} selects a repair. The methods that refer to the <em>selected</em> repair
  * may follow it only if no repair was added in between.
@@ -27,29 +27,53 @@ public final class RepairPolicy<R extends Repair> {
   /** Greater depths have the same rank. */
   public static final int MAX_DEPTH = (1 << 10) - 1;
 
-  private enum TrafficClass {
+  private enum ClassGroup {
     AWAITED(28),
-    SMALL_CHANGE(16),
-    INPUT(8),
-    STORM(4),
+    CHANGE(4),
     CHURN(2),
     POPULAR_CHURN(1),
     RETRY(1);
 
     final int weight;
 
-    TrafficClass(int weight) {
+    ClassGroup(int weight) {
       this.weight = weight;
     }
   }
 
+  private enum TrafficClass {
+    AWAITED(ClassGroup.AWAITED, 1),
+    SMALL_CHANGE(ClassGroup.CHANGE, 4),
+    INPUT(ClassGroup.CHANGE, 2),
+    STORM(ClassGroup.CHANGE, 1),
+    CHURN(ClassGroup.CHURN, 1),
+    POPULAR_CHURN(ClassGroup.POPULAR_CHURN, 1),
+    RETRY(ClassGroup.RETRY, 1);
+
+    final ClassGroup group;
+
+    /** Within the group. */
+    final int weight;
+
+    TrafficClass(ClassGroup group, int weight) {
+      this.group = group;
+      this.weight = weight;
+    }
+  }
+
+  private final class GroupQueue extends FairQueue.Member {
+    final FairQueue<ClassQueue> classes = new FairQueue<>();
+  }
+
   private final class ClassQueue extends FairQueue.Member {
     final TrafficClass trafficClass;
+    final GroupQueue parent;
     final Long2ObjectMap<Flow> flowsById = new Long2ObjectOpenHashMap<>();
     final FairQueue<Flow> flows = new FairQueue<>();
 
     ClassQueue(TrafficClass trafficClass) {
       this.trafficClass = trafficClass;
+      this.parent = groupQueues.computeIfAbsent(trafficClass.group, _ -> new GroupQueue());
     }
 
     boolean isLive(R repair) {
@@ -77,12 +101,14 @@ public final class RepairPolicy<R extends Repair> {
 
     void activate() {
       parent.flows.addMember(this);
-      classes.addMember(parent);
+      parent.parent.classes.addMember(parent);
+      groups.addMember(parent.parent);
     }
   }
 
   private final Map<TrafficClass, ClassQueue> classQueues = new EnumMap<>(TrafficClass.class);
-  private final FairQueue<ClassQueue> classes = new FairQueue<>();
+  private final Map<ClassGroup, GroupQueue> groupQueues = new EnumMap<>(ClassGroup.class);
+  private final FairQueue<GroupQueue> groups = new FairQueue<>();
   private final List<Flow> limitedFlows = new ArrayList<>();
   private long intervalCount;
   private int maxWaitCount;
@@ -114,7 +140,7 @@ public final class RepairPolicy<R extends Repair> {
     } else if (!properties.isChurning()) {
       if (properties.isRequested()) {
         // Each level of every shard waits for the previous level of the slowest shard.
-        long rank = depth << 1 | (properties.hasReceivedInputs() ? 0 : 1);
+        long rank = readRank << 1 | (properties.hasReceivedInputs() ? 0 : 1);
         addToFlow(TrafficClass.INPUT, repair, properties, rank);
       }
       if (!properties.isInStorm()) {
@@ -189,6 +215,16 @@ public final class RepairPolicy<R extends Repair> {
 
   /** Selects the repair that should start next, or returns null if none may start. */
   public @Nullable R peekRepair() {
+    for (GroupQueue group; (group = groups.peekFirst()) != null; groups.removeFirst()) {
+      R repair = peekRepair(group.classes);
+      if (repair != null) {
+        return repair;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable R peekRepair(FairQueue<ClassQueue> classes) {
     for (ClassQueue queue; (queue = classes.peekFirst()) != null; classes.removeFirst()) {
       for (Flow flow; (flow = queue.flows.peekFirst()) != null; queue.flows.removeFirst()) {
         R repair = flow.isPaused ? null : flow.repairs.peekFirst();
@@ -213,7 +249,9 @@ public final class RepairPolicy<R extends Repair> {
     Flow flow = getSelectedFlow();
     R repair = flow.repairs.getFirstBucket().remove();
     flow.parent.flows.chargeFirst(slotNanos / repair.getFlowWeight());
-    classes.chargeFirst(slotNanos / flow.parent.trafficClass.weight);
+    TrafficClass trafficClass = flow.parent.trafficClass;
+    flow.parent.parent.classes.chargeFirst(slotNanos / trafficClass.weight);
+    groups.chargeFirst(slotNanos / trafficClass.group.weight);
   }
 
   /** Removes the selected repair, which now waits for an input. */
@@ -257,6 +295,8 @@ public final class RepairPolicy<R extends Repair> {
   }
 
   private Flow getSelectedFlow() {
-    return Objects.requireNonNull(Objects.requireNonNull(classes.peekFirst()).flows.peekFirst());
+    GroupQueue group = Objects.requireNonNull(groups.peekFirst());
+    ClassQueue queue = Objects.requireNonNull(group.classes.peekFirst());
+    return Objects.requireNonNull(queue.flows.peekFirst());
   }
 }

@@ -190,6 +190,16 @@ class RepairPolicyTest {
   }
 
   @Test
+  void awaitedRepairsKeepTheirShareBesideAllKindsOfChanges() {
+    addRepairs(1_000, 1, _ -> {});
+    addRepairs(1_000, 1, repair -> repair.isRequested = true);
+    addRepairs(1_000, 2, repair -> repair.isInStorm = false);
+    addRepairs(1_000, 1, repair -> repair.isAwaited = true);
+
+    assertThat(startRepairs(800)).filteredOn(repair -> !repair.isAwaited).hasSize(100);
+  }
+
+  @Test
   void priorityEndsWithTheLastWaiter() {
     TestRepair older = addRepair(1, _ -> {});
     TestRepair abandoned = addRepair(1, repair -> repair.isAwaited = true);
