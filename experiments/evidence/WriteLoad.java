@@ -28,7 +28,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Sends evidence writes on a plain gRPC stream, which costs less than an SDK. measure_writes.py runs it.
- * Each line of its input is a phase: "bulk RECORD_COUNT", "single WRITE_COUNT", "fenced WRITE_COUNT"
+ * Each line of its input is a phase: "bulk RECORD_COUNT", "expiring RECORD_COUNT" (bulk puts that live for 1 s),
+ * "single WRITE_COUNT", "fenced WRITE_COUNT"
  * (single writes of a client that has abandoned one), "staged ROW_COUNT" or "offer WRITES_PER_SECOND". It prints the seconds of each,
  * the slowest lookup during staged writes, or the goodput and a light client's latencies during the offered load.
  */
@@ -44,6 +45,7 @@ public class WriteLoad {
   private static long sequence;
   private static long lastAbandonedSequence;
   private static long recordCount;
+  private static int ttlMillis;
 
   public static void main(String[] arguments) throws InterruptedException {
     FactdClient client = FactdClient.connect(arguments[0]);
@@ -54,6 +56,7 @@ public class WriteLoad {
     for (String line; (line = IO.readln()) != null; ) {
       int count = Integer.parseInt(line.split(" ")[1]);
       lastAbandonedSequence = line.startsWith("fenced") ? 1 : 0;
+      ttlMillis = line.startsWith("expiring") ? 1000 : 0;
       long startNanos = System.nanoTime();
       if (line.startsWith("staged")) {
         IO.println(measureLookupStall(client, count) + " 0");
@@ -61,6 +64,8 @@ public class WriteLoad {
       } else if (line.startsWith("offer")) {
         IO.println(offerLoad(client, arguments[0], count));
         continue;
+      } else if (line.startsWith("expiring")) {
+        sendWrites(stream, count / 1000, 1000, 1, 32, () -> RANDOM.nextLong(1L << 40));
       } else if (line.startsWith("bulk")) {
         sendWrites(stream, count / 1000, 1000, 1, 32, () -> recordCount++);
       } else {
@@ -161,7 +166,7 @@ public class WriteLoad {
     for (int index = 0; index < changeCount; index++) {
       byte[] value = ByteBuffer.allocate(VALUE_BYTES).putLong(ThreadLocalRandom.current().nextLong()).array();
       Put.Builder put = Put.newBuilder().setKey("item/" + (10_000_000 + keys.getAsLong()));
-      request.addChanges(Change.newBuilder().setPut(put.setValue(ByteString.copyFrom(value))));
+      request.addChanges(Change.newBuilder().setPut(put.setTtlMs(ttlMillis).setValue(ByteString.copyFrom(value))));
     }
     return request;
   }

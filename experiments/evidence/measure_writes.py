@@ -3,9 +3,9 @@
 
 Usage: measure_writes.py FACTD NODE_COUNT SHARD_COUNT PHASE...
 
-A phase is bulk=RECORDS, single=WRITES, fenced=WRITES, staged=ROWS, offer=WRITES_PER_SECOND, wait=SECONDS,
-idle=SECONDS, memory or restart. For each node, it prints the CPU microseconds of each group of threads for one record.
-FACTD_BASE_PORT selects the ports.
+A phase is bulk=RECORDS, expiring=RECORDS, single=WRITES, fenced=WRITES, staged=ROWS, offer=WRITES_PER_SECOND,
+wait=SECONDS, idle=SECONDS, memory or restart. For each node, it prints the CPU microseconds of each group of threads
+for one record. FACTD_BASE_PORT selects the ports.
 """
 
 import collections

@@ -51,7 +51,13 @@ final class EntryRows {
     wallClockMillis = entry.getWallClockMs();
     rowsByHash = new Long2ObjectOpenHashMap<>(expectedCount);
     rows = new ArrayList<>(expectedCount);
-    entry.getExpiriesList().forEach(this::applyExpiry);
+    LongList expiredHashes =
+        LongArrayList.toList(entry.getExpiriesList().stream().mapToLong(Expiry::getKeyHash));
+    rowsByHash.ensureCapacity(expiredHashes.size());
+    for (int index = 0; index < expiredHashes.size(); index++) {
+      prefetchGroup(expiredHashes, index);
+      applyExpiry(entry.getExpiries(index));
+    }
     if (entry.hasRolloutStep()) {
       applyRolloutStep(entry.getRolloutStep());
     }
@@ -90,6 +96,10 @@ final class EntryRows {
 
   /** Call before reading the row of each of {@code hashes} in turn. */
   void prefetchGroup(LongList hashes, int index) {
+    prefetchGroup(table, hashes, index);
+  }
+
+  static void prefetchGroup(EvidenceTable table, LongList hashes, int index) {
     if (index % PREFETCH_GROUP_SIZE == 0) {
       table.prefetchRecords(
           hashes.subList(index, Math.min(hashes.size(), index + PREFETCH_GROUP_SIZE)));

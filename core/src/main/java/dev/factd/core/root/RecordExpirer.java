@@ -3,6 +3,7 @@ package dev.factd.core.root;
 import dev.factd.core.wire.Expiry;
 import dev.factd.core.wire.RootEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +25,6 @@ final class RecordExpirer {
 
   private final RootLeader leader;
   private final EvidenceTable table;
-  private final LongArrayList dueHashes = new LongArrayList();
 
   /** The expiries that this term has queued, and that the table lacks. */
   private long unappliedCount;
@@ -64,13 +64,16 @@ final class RecordExpirer {
       return;
     }
     long nowMillis = leader.getClockMillis();
-    List<Expiry> expiries = new ArrayList<>();
-    for (long count = 0; count < maxBucketCount && expiries.size() < maxExpiryCount; count++) {
-      dueHashes.clear();
+    LongList dueHashes = new LongArrayList();
+    for (long count = 0; count < maxBucketCount && dueHashes.size() < maxExpiryCount; count++) {
       if (!deadlines.takeDueHashes(nowMillis, dueHashes)) {
         break;
       }
-      dueHashes.forEach(hash -> expiries.add(prepareExpiry(hash)));
+    }
+    List<Expiry> expiries = new ArrayList<>(dueHashes.size());
+    for (int index = 0; index < dueHashes.size(); index++) {
+      EntryRows.prefetchGroup(table, dueHashes, index);
+      expiries.add(prepareExpiry(dueHashes.getLong(index)));
     }
     if (!expiries.isEmpty()) {
       unappliedCount += expiries.size();
