@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,7 @@ public final class RequestQueue {
       CompletableFuture<T> result) {}
 
   private final EventLoop loop;
-  private final long windowCost;
-  private final long lightCost;
+  private final LongSupplier windowCost;
   private final @Nullable Supplier<CompletableFuture<?>> probe;
   private final RequestException timeoutError;
 
@@ -58,22 +58,32 @@ public final class RequestQueue {
   private final ScanPacer scanPacer;
   private boolean isProbing;
 
-  /**
-   * @param loop runs the handlers
-   * @param probe starts an empty request, which frees a window of requests that are held on purpose
-   */
   public RequestQueue(
       String subject,
       long windowCost,
       EventLoop loop,
       @Nullable Supplier<CompletableFuture<?>> probe) {
+    this(subject, windowCost, () -> windowCost, loop, probe);
+  }
+
+  /**
+   * @param windowCost supplies the size of the window, at least {@code minWindowCost}, on any
+   *     thread
+   * @param loop runs the handlers
+   * @param probe starts an empty request, which frees a window of requests that are held on purpose
+   */
+  public RequestQueue(
+      String subject,
+      long minWindowCost,
+      LongSupplier windowCost,
+      EventLoop loop,
+      @Nullable Supplier<CompletableFuture<?>> probe) {
     this.loop = loop;
     this.windowCost = windowCost;
     this.probe = probe;
-    lightCost = Math.ceilDiv(windowCost, LIGHT_CLIENT_DIVISOR);
-    queue = new FairQueue<>(lightCost, Request::cost);
+    queue = new FairQueue<>(Math.ceilDiv(minWindowCost, LIGHT_CLIENT_DIVISOR), Request::cost);
     scanPacer = new ScanPacer(loop.getNanoTime());
-    delayLimit = new DelayLimit(subject, 2 * windowCost);
+    delayLimit = new DelayLimit(subject, 2 * minWindowCost);
     timeoutError =
         new RequestException(
             ErrorCode.ERROR_CODE_OVERLOADED,
@@ -102,9 +112,9 @@ public final class RequestQueue {
     boolean isLight =
         isWindowFull()
             && queue.getClientCost(clientId) == 0
-            && window.getClientCost(clientId) + cost < lightCost
+            && window.getClientCost(clientId) + cost < getLightCost()
             && !cancellation.isCancelled()
-            && window.getTotalCost() < 2 * windowCost;
+            && window.getTotalCost() < 2 * windowCost.getAsLong();
     if (isLight ? actions.isEmpty() : queue.isEmpty()) {
       loop.execute(this::startRequests);
     }
@@ -130,7 +140,7 @@ public final class RequestQueue {
 
   /** Whether the unfinished requests of {@code clientId} exceed those of a light client. */
   public synchronized boolean hasBacklog(long clientId) {
-    return queue.getClientCost(clientId) + window.getClientCost(clientId) >= lightCost;
+    return queue.getClientCost(clientId) + window.getClientCost(clientId) >= getLightCost();
   }
 
   private void startRequests() {
@@ -165,7 +175,11 @@ public final class RequestQueue {
   }
 
   private boolean isWindowFull() {
-    return window.getTotalCost() >= windowCost;
+    return window.getTotalCost() >= windowCost.getAsLong();
+  }
+
+  private long getLightCost() {
+    return Math.ceilDiv(windowCost.getAsLong(), LIGHT_CLIENT_DIVISOR);
   }
 
   private <T> void addStartAction(Request<T> request) {

@@ -42,8 +42,12 @@ final class ClientWrites {
   private static final int WRITE_COST = 3;
   // The window then holds at most 16 MiB, which is half of the smallest limit of request bytes.
   private static final int BYTES_PER_COST = 128;
-  // 32,768 single writes: 130,000 a second in a large cluster, where each may take 250 ms.
-  private static final int WINDOW_COST = 131_072;
+  // 16,384 single writes. Under an overload, a light client's write waits for this many.
+  private static final int MIN_WINDOW_COST = 65_536;
+  // A write takes longer in a larger cluster, about 200 ms on 24 nodes. So the window grows by this
+  // for each node, up to 32,768 single writes.
+  private static final int WINDOW_COST_PER_NODE = 8192;
+  private static final int MAX_WINDOW_COST = 2 * MIN_WINDOW_COST;
   // The records of a batch stay in the cache from their prefetch to their admission.
   private static final int BATCH_COST = 1024;
 
@@ -67,7 +71,16 @@ final class ClientWrites {
     this.clientId = clientId;
     this.stages =
         new StageAdmission(member, calls, memoryLimits, this::appendInternalWrite, clientId);
-    this.queue = new RequestQueue("writes", WINDOW_COST, member.loop, this::createRequestId);
+    this.queue =
+        new RequestQueue(
+            "writes", MIN_WINDOW_COST, this::getWindowCost, member.loop, this::createRequestId);
+  }
+
+  private long getWindowCost() {
+    return Math.clamp(
+        (long) WINDOW_COST_PER_NODE * member.getLayout().getNodesCount(),
+        MIN_WINDOW_COST,
+        MAX_WINDOW_COST);
   }
 
   /** {@code precondition} starts once the write is admitted, and must succeed before it is sent. */
