@@ -16,4 +16,7 @@ An early cutoff makes it VALID again without a run. The entry is an ordinary one
 
 **Cost.** One closure entry, of about 10 bytes, for each owned prefix in which a fact or its inputs read an absent key. `explain` lists the guard key. Other reads test one more flag.
 
+**What remains.** A commit from before the source's claim, or of 0.6.0, lacks the entry until it is computed again. Making every absent read stale at a claim would fix that, at the cost of
+a scan of all facts and of needless STALE answers. It was not built; `GuardTest.guardOfASourceBlocksAnEarlierReaderOfAnAbsentKey` is expected to fail.
+
 **Tests.** `GuardTest.guardOfASourceBlocksTheReadersOfAbsentKeys` and `SourceRecoveryTest.guardMakesAReaderOfOnlyAbsentKeysStale`. Both failed without the fix.

@@ -8,6 +8,7 @@ import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
+import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.GuardStatus;
 import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.SourceKeys;
@@ -18,10 +19,12 @@ import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.oracle.HistoryChecker;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No repair reads evidence with a guarded prefix. */
 class GuardTest {
@@ -217,6 +220,23 @@ class GuardTest {
     }
     assertThat(context.cluster.getHistory().getLeasedKeys()).containsOnlyOnce("landed");
     assertThat(context.waitUntilValid("other").getVersion()).isEqualTo(otherVersion);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a commit from before the claim of the prefix does not depend on its guard",
+      withExceptions = OpenBugException.class)
+  void guardOfASourceBlocksAnEarlierReaderOfAnAbsentKey() {
+    TestCluster context = new TestCluster(1);
+    context.defineFact("landed", Key.ofEvidence("cost/1"));
+    context.startWorker();
+    context.waitUntilValid("landed");
+
+    context.putEvidence(SourceKeys.getOwnerKey("cost/"), 1);
+    context.putEvidence(GUARD_KEY, 1);
+
+    FactStatus status = context.lookupFact(1, "landed").getStatus();
+    OpenBugException.assertBugIsFixed(() -> assertThat(status).isEqualTo(FACT_STATUS_STALE));
   }
 
   private static void endGuard(TestCluster context) {
