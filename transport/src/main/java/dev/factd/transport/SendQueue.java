@@ -41,7 +41,11 @@ final class SendQueue {
   private @Nullable Announcement sentAnnouncement;
   private long flushedNanos = System.nanoTime();
 
-  /** {@code flushIntervalNanos} supplies the least time between two writes. */
+  // Frames arrive in every interval. The next flush is then always scheduled, so no sender wakes
+  // the loop.
+  private boolean isPeriodic;
+
+  /** {@code flushIntervalNanos} supplies the least mean time between two writes. */
   SendQueue(Channel channel, IncarnationTable incarnations, LongSupplier flushIntervalNanos) {
     this.incarnations = incarnations;
     this.flushIntervalNanos = flushIntervalNanos;
@@ -68,13 +72,18 @@ final class SendQueue {
 
   private void flushFrames() {
     long nowNanos = System.nanoTime();
-    long remainingNanos = flushedNanos + flushIntervalNanos.getAsLong() - nowNanos;
-    if (remainingNanos > 0) {
-      channel.eventLoop().schedule(flushTask, remainingNanos, TimeUnit.NANOSECONDS);
+    long intervalNanos = flushIntervalNanos.getAsLong();
+    if (!isPeriodic && nowNanos - flushedNanos < intervalNanos) {
+      isPeriodic = true;
+      schedulePeriodicFlush(nowNanos, intervalNanos);
       return;
     }
-    flushedNanos = nowNanos;
-    isFlushScheduled.set(false);
+    boolean hasFrames = !entries.isEmpty();
+    flushedNanos = hasFrames ? nowNanos : flushedNanos;
+    isPeriodic &= hasFrames && intervalNanos > 0;
+    if (!isPeriodic) {
+      isFlushScheduled.set(false);
+    }
     int batchByteCount = 0;
     Entry entry;
     while ((entry = entries.peek()) != null && nowNanos - entry.dueNanos() >= 0) {
@@ -90,11 +99,20 @@ final class SendQueue {
       writeBatch(batchByteCount);
     }
     channel.flush();
-    if (entry != null && isFlushScheduled.compareAndSet(false, true)) {
+    if (isPeriodic) {
+      schedulePeriodicFlush(nowNanos, intervalNanos);
+    } else if (entry != null && isFlushScheduled.compareAndSet(false, true)) {
       channel
           .eventLoop()
           .schedule(flushTask, entry.dueNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
+  }
+
+  /** The flushes fall on multiples of the interval, so a thread's connections share a wake-up. */
+  private void schedulePeriodicFlush(long nowNanos, long intervalNanos) {
+    long dueNanos =
+        Math.floorDiv(flushedNanos + intervalNanos * 3 / 2, intervalNanos) * intervalNanos;
+    channel.eventLoop().schedule(flushTask, dueNanos - nowNanos, TimeUnit.NANOSECONDS);
   }
 
   /** Tells the peer of every fence that this node knew when it queued the frames of the batch. */

@@ -149,6 +149,20 @@ final class PeerTransportTest {
   }
 
   @Test
+  void pacedConnectionDeliversEachFrameWhileBusyAfterAPauseAndOnceUnpaced() throws Exception {
+    TestNode sender = new TestNode(0);
+    TestNode receiver = new TestNode(1);
+    sender.connectTo(receiver);
+    for (int index = 0; index < 200; index++) {
+      sender.transport.setFlushInterval(index % 50 < 40 ? TimeUnit.MILLISECONDS.toNanos(2) : 0);
+      sender.transport.send(1, Lane.CONTROL, CHANNEL, ByteBuffer.allocate(4).putInt(index).array());
+
+      assertThat(receiver.messages.take().payload().getInt()).isEqualTo(index);
+      Thread.sleep(Math.max(0, index % 10 - 5));
+    }
+  }
+
+  @Test
   void deliversTheLargestAndTheEmptyPayload() throws Exception {
     TestNode sender = new TestNode(0);
     TestNode receiver = new TestNode(1);
