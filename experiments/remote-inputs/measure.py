@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs `factd bench` on storms.json, and prints the servers' CPU time and the packets of each phase.
+"""Runs `factd bench`, and prints the CPU time of the servers and the packets of each phase.
 
 Usage: measure.py COMMAND...
 
@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 # Seconds after the start of the measurement.
-PHASES = {"storms": (17, 38), "slow": (38, 46)}
+PHASES = {"warm": (17, 37.9), "slow": (38, 46)}
 
 
 def read_cpu_seconds(process_ids):
