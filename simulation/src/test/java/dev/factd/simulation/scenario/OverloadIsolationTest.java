@@ -55,13 +55,8 @@ class OverloadIsolationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the window of writes counts their changes, and not their bytes",
-      withExceptions = OpenBugException.class)
   void smallWriteIsAnsweredSoonBesideAnExcessOfLargeWrites() {
-    long writeMillis = measureSmallWriteMillis(3 * LINK_BYTES_PER_SECOND);
-
-    assertBugIsFixed(() -> assertThat(writeMillis).isLessThan(MAX_WRITE_MILLIS));
+    assertThat(measureSmallWriteMillis(3 * LINK_BYTES_PER_SECOND)).isLessThan(MAX_WRITE_MILLIS);
   }
 
   @Test

@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -69,6 +68,7 @@ class QueueLimitsTest {
     }
   }
 
+  /** One client gets three quarters of the limit, and others the rest. */
   @Test
   void unfinishedWritesAreLimited() {
     try (TestCluster context = new TestCluster(1)) {
@@ -77,14 +77,23 @@ class QueueLimitsTest {
       Change put = Change.newBuilder().setPut(Put.newBuilder().setKey("a").setValue(value)).build();
       NodeApi api = context.cluster.getNode(1).getApi();
 
-      List<CompletableFuture<WriteResponse>> writes =
-          Stream.generate(() -> api.write(context.createWrite(put))).limit(256).toList();
+      List<CompletableFuture<WriteResponse>> writes = new ArrayList<>();
+      for (int index = 0; index < 257; index++) {
+        WriteRequest.Builder request = context.createWrite(put).toBuilder();
+        if (index >= 192) {
+          request.getIdBuilder().setClientId(index);
+        }
+        writes.add(api.write(request.build()));
+      }
 
-      assertThat(writes.subList(0, 255)).noneMatch(CompletableFuture::isDone);
-      assertThat(writes.getLast().exceptionNow())
-          .isInstanceOfSatisfying(
-              RequestException.class,
-              error -> assertThat(error.getDetail().getCode()).isEqualTo(ERROR_CODE_OVERLOADED));
+      assertThat(writes.subList(0, 191)).noneMatch(CompletableFuture::isDone);
+      assertThat(writes.subList(192, 256)).noneMatch(CompletableFuture::isDone);
+      for (CompletableFuture<WriteResponse> refused : List.of(writes.get(191), writes.getLast())) {
+        assertThat(refused.exceptionNow())
+            .isInstanceOfSatisfying(
+                RequestException.class,
+                error -> assertThat(error.getDetail().getCode()).isEqualTo(ERROR_CODE_OVERLOADED));
+      }
       context.waitUntil(() -> writes.stream().allMatch(CompletableFuture::isDone));
       assertThat(api.write(context.createWrite(put))).isNotDone();
       context.cluster.crashNode(1);
