@@ -3,6 +3,8 @@ package dev.factd.bench.report;
 import dev.factd.bench.timing.Interval;
 import dev.factd.bench.workload.Event;
 import dev.factd.checker.Violation;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -47,8 +49,11 @@ public final class Measurements {
   /** The memory and the disk space that the local nodes used, summed. */
   public record ResourceUsage(long nanos, long rssBytes, long diskBytes) {}
 
-  /** Every write, including those of storms and churns. */
-  public final Queue<Write> writes = new ConcurrentLinkedQueue<>();
+  /**
+   * Every write, including those of storms and churns. Iterate only after the traffic. The garbage
+   * collector copies a linked queue on one thread, which pauses all writers for that time.
+   */
+  public final List<Write> writes = Collections.synchronizedList(new ArrayList<>());
 
   /** The writes of each storm and churn, by index in the workload's events. */
   public final Map<Integer, List<Write>> writesByEvent = new ConcurrentHashMap<>();
