@@ -596,11 +596,17 @@ class HeapBudgetTest {
       setHeapBytes(context, 320 << 20);
       Put.Builder put = Put.newBuilder().setValue(ByteString.copyFromUtf8("1".repeat(1 << 20)));
 
-      // The oracle's values are numbers, so these writes bypass it.
+      // The oracle's values are numbers, so these writes bypass it. One client would get only three
+      // quarters of the limit.
       List<CompletableFuture<WriteResponse>> responses =
           IntStream.range(0, 50)
-              .mapToObj(index -> Change.newBuilder().setPut(put.setKey("row/" + index)).build())
-              .map(context::createWrite)
+              .mapToObj(
+                  index -> {
+                    Change change = Change.newBuilder().setPut(put.setKey("row/" + index)).build();
+                    var request = context.createWrite(change).toBuilder();
+                    request.getIdBuilder().setClientId(index + 1L);
+                    return request.build();
+                  })
               .map(context.cluster.getNode(1).getApi()::write)
               .toList();
 
