@@ -81,5 +81,5 @@ Seeds 1 to 24,000 of the simulation pass, 8,000 of them with membership changes.
 
 - If every founding node starts with `--nodes` and an empty disk, and hears from no current member first, they found a second
   cluster. Members ignore removed ids, but a client that still has those addresses does not. Starting with `--address` rules it out.
-- Balance counts replicas, not their size or load. Preferred leaders move only between the replicas of one shard.
+- Balance counts replicas, not their size or load. Preferred leaders move only between the replicas of one shard. Leaderships [follow the load](leader-balance.md).
 - The shard and replica counts are fixed at founding.
