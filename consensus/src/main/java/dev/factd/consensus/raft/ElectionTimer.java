@@ -23,7 +23,10 @@ final class ElectionTimer {
   private final RaftState state;
   private final Timers timers;
   private final SplittableRandom random;
+  private StallMargin stallMargin;
   private long deadlineNanos;
+  private long heartbeatDueNanos;
+  private long contactTerm;
   private long leaderExpiryNanos;
   private boolean hasGrantedPreVote;
 
@@ -34,6 +37,7 @@ final class ElectionTimer {
   ElectionTimer(RaftState state) {
     this.state = state;
     timers = state.timers;
+    stallMargin = new StallMargin(timers);
     random = new SplittableRandom(state.config.randomSeed());
     deferToPreferredLeader();
   }
@@ -63,7 +67,15 @@ final class ElectionTimer {
     preVoteCount = 0;
     hasGrantedPreVote = false;
     electionCount = 0;
-    leaderExpiryNanos = timers.getNanos() + timers.getLeaderTimeoutNanos(isIdle);
+    if (contactTerm != state.getTerm()) {
+      contactTerm = state.getTerm();
+      stallMargin = new StallMargin(timers);
+    } else if (state.role == Role.FOLLOWER) {
+      stallMargin.recordDelay(timers.getNanos() - heartbeatDueNanos);
+    }
+    heartbeatDueNanos = timers.getNanos() + timers.getHeartbeatNanos(isIdle);
+    leaderExpiryNanos =
+        timers.getNanos() + timers.getLeaderTimeoutNanos(isIdle) + stallMargin.getNanos();
     deadlineNanos = leaderExpiryNanos + random.nextLong(timers.getHeartbeatNanos(false));
     if (state.downNodeIds.contains(state.leaderId)) {
       onLeaderDown(); // The message was still in a buffer when the process ended.

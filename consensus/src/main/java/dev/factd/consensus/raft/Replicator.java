@@ -37,6 +37,7 @@ final class Replicator {
   private final Timers timers;
   private final Leader leader;
   private final SendWindow window = new SendWindow();
+  private final StallMargin stallMargin;
 
   // Invariant: matchIndex < nextIndex <= log.getLastIndex() + 1.
   private long matchIndex;
@@ -80,6 +81,7 @@ final class Replicator {
     this.leader = leader;
     log = state.log;
     timers = state.timers;
+    stallMargin = new StallMargin(timers);
     nextIndex = log.getLastIndex();
     minSequence = leader.takeSequence();
     lastHeartbeatNanos = timers.getNanos();
@@ -95,7 +97,8 @@ final class Replicator {
 
   boolean hasExceededStepDownTimeout() {
     return !isResponsive()
-        && timers.getNanos() - unansweredSinceNanos >= state.config.stepDownTimeoutNanos();
+        && timers.getNanos() - unansweredSinceNanos
+            >= state.config.stepDownTimeoutNanos() + stallMargin.getNanos();
   }
 
   /** Returns whether the member stores entries promptly, and lacks at most the newest ones. */
@@ -130,8 +133,13 @@ final class Replicator {
         && timers.getNanos() - firstLossNanos >= timers.getTimeoutNanos();
   }
 
-  void handleReply(AppendReply reply) {
+  private void recordAnswer() {
+    stallMargin.recordDelay(timers.getNanos() - unansweredSinceNanos - timers.getRoundTripNanos());
     unansweredSinceNanos = Timers.NEVER;
+  }
+
+  void handleReply(AppendReply reply) {
+    recordAnswer();
     if (reply.sequence() < minSequence) {
       return;
     }
@@ -151,7 +159,7 @@ final class Replicator {
   }
 
   void handleReply(HeartbeatReply reply) {
-    unansweredSinceNanos = Timers.NEVER;
+    recordAnswer();
     SnapshotInfo snapshot = log.getSnapshot();
     if (snapshot != null && reply.lastEntry().index() < snapshot.position().index()) {
       catchUpDeadlineNanos = timers.getNanos() + CATCH_UP_TIMEOUT_COUNT * timers.getTimeoutNanos();

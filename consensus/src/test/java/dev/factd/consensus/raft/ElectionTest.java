@@ -8,6 +8,8 @@ import dev.factd.consensus.raft.RaftMessage.TimeoutNow;
 import dev.factd.consensus.raft.RaftMessage.VoteReply;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ElectionTest {
   private TestGroup group = TestGroup.startGroup(3, 3);
@@ -86,6 +88,51 @@ class ElectionTest {
     group.runFor(4_000);
 
     assertThat(group.listLeaderIds()).hasSize(1).doesNotContain(0);
+  }
+
+  @ParameterizedTest(name = "isLeaderStalled: {0}")
+  @ValueSource(booleans = {true, false})
+  void replicasThatHaveStalledBeforeMayStallForLongerThanTheTimeout(boolean isLeaderStalled) {
+    stallReplicas(isLeaderStalled, 700);
+
+    stallReplicas(isLeaderStalled, 1_800);
+
+    assertThat(group.listLeaderIds()).containsExactly(0);
+    assertThat(group.getCore(0).getTerm()).isEqualTo(1);
+  }
+
+  @Test
+  void leaderThatHasStalledBeforeIsReplacedAtOnceWhenItsNodeIsDown() {
+    stallReplicas(true, 900);
+
+    group.isolateNodes(0);
+    List.of(1, 2).forEach(nodeId -> group.getCore(nodeId).onPeerDown(0));
+    group.runFor(10);
+
+    assertThat(group.listLeaderIds()).containsAnyOf(1, 2);
+  }
+
+  @Test
+  void leaderThatHasStalledBeforeIsReplacedAfterThreeTimeouts() {
+    stallReplicas(true, 900);
+
+    stallReplicas(true, 3_300);
+
+    assertThat(group.listLeaderIds()).hasSize(1).doesNotContain(0);
+  }
+
+  /** Either node 0 or both of its followers send nothing. */
+  private void stallReplicas(boolean isLeaderStalled, long durationMillis) {
+    group.proposeEntries(0, 1, 10);
+    group.dropFilter = envelope -> (envelope.senderId() == 0) == isLeaderStalled;
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+      if (group.getCore(0).isLeader()) {
+        group.proposeEntries(0, 1, 0);
+      }
+      group.runFor(100);
+    }
+    group.healNetwork();
+    group.runFor(400);
   }
 
   @Test
