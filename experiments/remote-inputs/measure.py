@@ -46,9 +46,7 @@ def measure_phases(process_ids):
 
 def main():
     process_ids = []
-    with subprocess.Popen(
-        sys.argv[1:], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-    ) as bench:
+    with subprocess.Popen(sys.argv[1:], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as bench:
         for line in bench.stdout:
             print(line, end="", flush=True)
             process_ids += re.findall(r"node \d+: pid (\d+)", line)

@@ -266,7 +266,7 @@ public final class PeerTransport implements Closeable {
     context.groupThreads().set(threads);
   }
 
-  /** Sets the least time between two writes to a connection. The barrier lane is exempt. */
+  /** Sets the least mean time between two writes to a connection. The barrier lane is exempt. */
   public void setFlushInterval(long intervalNanos) {
     context.flushIntervalNanos().set(intervalNanos);
   }
