@@ -53,10 +53,12 @@ final class HealthMonitor {
             .setRoundTripMicros(roundTrips.computeObservedMicros())
             .setSyncMicros(syncWait.getMeanMicros())
             .setCpuContentionPercent(environment.getCpuContentionPercent())
-            .setCpu(environment.getCpuReport())
             .setDiskWaitMicros(TimeUnit.NANOSECONDS.toMicros(diskWaitNanos))
             .setHasLostEntries(environment.hasLostEntries())
             .setWorkerCount(workers.countReachableWorkers());
+    if (member.getLayout().getFeatureLevel() > 0) {
+      measured.setCpu(environment.getCpuReport());
+    }
     // A node that is still starting is not compared with the others.
     policy.recordReports(
         measured.build(),

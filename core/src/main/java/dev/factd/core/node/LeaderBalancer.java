@@ -176,9 +176,7 @@ final class LeaderBalancer {
   }
 
   private CpuReport getCpuReport(int nodeId) {
-    return isPlanShared()
-        ? directory.getHeartbeat(nodeId).getHealth().getCpu()
-        : CpuReport.getDefaultInstance();
+    return directory.getHeartbeat(nodeId).getHealth().getCpu();
   }
 
   private NodeLoad describeNode(NodeInfo node) {
