@@ -52,6 +52,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private final NodeApi recordingApi;
   private List<Integer> peerIds = List.of();
   private OptionalLong diskStallNanos = OptionalLong.empty();
+  private long wakeupDelayNanos;
   private CpuReport cpuReport = CpuReport.getDefaultInstance();
 
   // The replica that this run opened. It is kept after a removed node has destroyed it.
@@ -141,6 +142,16 @@ public final class SimulatedNode implements Environment, NodeProbe {
   /** Makes the node report this load. Its loops are not affected. */
   public void setCpuReport(CpuReport report) {
     cpuReport = report;
+  }
+
+  /** Makes the node batch its work as if its threads waited this long for a core. */
+  public void setWakeupDelay(long delayNanos) {
+    wakeupDelayNanos = delayNanos;
+  }
+
+  @Override
+  public long measureWakeupDelayNanos() {
+    return wakeupDelayNanos;
   }
 
   @Override

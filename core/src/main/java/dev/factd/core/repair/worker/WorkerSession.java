@@ -47,11 +47,6 @@ public final class WorkerSession {
   // Leases granted up to this time expired during a silence, and no later message renews them.
   private volatile long expiredThroughNanos;
 
-  /** For a node that never lacks CPU time. */
-  WorkerSession(WorkerHello hello, Session.Sink<WorkResponse> sink, long now) {
-    this(hello, sink, () -> 0, now);
-  }
-
   public WorkerSession(
       WorkerHello hello,
       Session.Sink<WorkResponse> sink,

@@ -58,7 +58,7 @@ class HomeWorkerTest {
               .setWorkerId(workerId)
               .addFunctions(FunctionOffer.newBuilder().setFunction("quote").setVersion(1))
               .build();
-      WorkerSession session = new WorkerSession(hello, new UnusedSink(), 0);
+      WorkerSession session = new WorkerSession(hello, new UnusedSink(), () -> 0, 0);
       session.recordLimits(WorkRequest.newBuilder().setSlotCount(10).build());
       pool.addWorker(session);
       pool.admitWorker(session);
