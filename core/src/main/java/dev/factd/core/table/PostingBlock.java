@@ -166,19 +166,48 @@ final class PostingBlock {
 
   /** Writes a frame to {@code values}, and returns its size. It overwrites {@code words}. */
   int readFrame(int frame, long[] values, long[] words) {
-    int count = Math.min(FRAME_SIZE, packedCount - frame * FRAME_SIZE);
-    long header = readWord(headersIndex + 2 * frame + 1);
-    int bitCount = (byte) header;
-    readWords((int) (header >>> Byte.SIZE), Math.ceilDiv((count - 1) * bitCount, Long.SIZE), words);
-    long mask = -1L >>> -bitCount;
+    int count = getFrameSize(frame);
+    int bitCount = readDifferences(frame, words);
     long value = getFirstValue(frame);
     values[0] = value;
-    for (int index = 1, position = 0; index < count; index++, position += bitCount) {
-      int wordIndex = position >>> 6;
-      value += (words[wordIndex] >>> position | words[wordIndex + 1] << 1 << ~position) & mask;
+    for (int index = 1; index < count; index++) {
+      value += getDifference(words, index - 1, bitCount);
       values[index] = value;
     }
     return count;
+  }
+
+  /** Adds the values of a frame that are in {@code [first, last]}. It overwrites {@code words}. */
+  void collectFrame(int frame, long first, long last, LongList output, long[] words) {
+    int count = getFrameSize(frame);
+    int bitCount = readDifferences(frame, words);
+    long value = getFirstValue(frame);
+    for (int index = 0; index < count && value <= last; index++) {
+      if (value >= first) {
+        output.add(value);
+      }
+      value += getDifference(words, index, bitCount);
+    }
+  }
+
+  private int getFrameSize(int frame) {
+    return Math.min(FRAME_SIZE, packedCount - frame * FRAME_SIZE);
+  }
+
+  /** Copies the packed differences of a frame to {@code words}, and returns their bit count. */
+  private int readDifferences(int frame, long[] words) {
+    long header = readWord(headersIndex + 2 * frame + 1);
+    int bitCount = (byte) header;
+    int count = Math.ceilDiv((getFrameSize(frame) - 1) * bitCount, Long.SIZE);
+    readWords((int) (header >>> Byte.SIZE), count, words);
+    return bitCount;
+  }
+
+  private static long getDifference(long[] words, int index, int bitCount) {
+    int position = index * bitCount;
+    int wordIndex = position >>> 6;
+    return (words[wordIndex] >>> position | words[wordIndex + 1] << 1 << ~position)
+        & -1L >>> -bitCount;
   }
 
   /** Adds the buffered additions in {@code [first, last]}. It overwrites {@code words}. */

@@ -30,7 +30,6 @@ public final class PostingTable {
   // Block i has the values from lowerBounds[i] to before the next bound.
   private final LongArrayList lowerBounds = LongArrayList.of(0);
   private final List<PostingBlock> blocks = new ArrayList<>();
-  private final long[] frame = new long[FRAME_SIZE];
   private final long[] words = new long[FRAME_SIZE + 1];
   private int[] indexes = {};
   private long size;
@@ -108,12 +107,7 @@ public final class PostingTable {
     for (int frameIndex = firstFrame;
         frameIndex < block.getFrameCount() && block.getFirstValue(frameIndex) <= pageLast;
         frameIndex++) {
-      int count = block.readFrame(frameIndex, frame, words);
-      for (int position = 0; position < count && frame[position] <= pageLast; position++) {
-        if (frame[position] >= cursor) {
-          output.add(frame[position]);
-        }
-      }
+      block.collectFrame(frameIndex, cursor, pageLast, output, words);
     }
     block.collectAdditions(cursor, pageLast, output, words);
     return next <= last ? next : END;

@@ -91,6 +91,27 @@ class ReplicaIndexTest {
         .hasSameElementsAs(follower.listIndexedStaleFacts());
   }
 
+  /** Both keys have the same prefix, so the search of the first reaches the function's facts. */
+  @Test
+  void evidenceKeyWithTheNameOfAFunctionDoesNotHideThatFunctionsChange() {
+    Follower follower = new Follower(1);
+    follower.completePass();
+    follower.storeCommits(FACT_COUNT);
+    long[] hashes = {Follower.getHash(KeyHash.EVIDENCE, 1), Follower.getHash(KeyHash.FUNCTION, 1)};
+    changeKey(follower.evidence, hashes[0]);
+    changeKey(follower.evidence, hashes[1]);
+    follower.changes.addRevision(follower.evidence.getRevision(), hashes);
+
+    for (int step = 0; step < 100; step++) {
+      Follower.runNext(follower.timers);
+      Follower.runNext(follower.tasks);
+    }
+
+    assertThat(follower.listStaleFacts())
+        .hasSizeGreaterThanOrEqualTo(FACT_COUNT / 3)
+        .hasSameElementsAs(follower.listIndexedStaleFacts());
+  }
+
   @Test
   void buildWaitsBetweenItsStepsWhileALeaderOfTheNodeIsBusy() {
     Follower follower = new Follower(1);
