@@ -32,11 +32,7 @@ final class DiskThreads implements AutoCloseable {
   final ThreadPoolExecutor preloaders =
       createPool("preload-", Math.clamp(Runtime.getRuntime().availableProcessors() - 2L, 1, 8));
 
-  /** Runs the idle steps of preloaded snapshots, which must not delay the node's start. */
-  final ThreadPoolExecutor preparers = createPool("prepare-", preloaders.getCorePoolSize());
-
   DiskThreads() {
-    preparers.setThreadFactory(ThreadPriority.wrapBackgroundFactory(preparers.getThreadFactory()));
     rootWriter.setThreadFactory(ThreadPriority.wrapFactory(rootWriter.getThreadFactory()));
   }
 
@@ -73,8 +69,7 @@ final class DiskThreads implements AutoCloseable {
             shardDownloaders,
             readers,
             background,
-            preloaders,
-            preparers)
+            preloaders)
         .forEach(ThreadPoolExecutor::shutdown);
   }
 }

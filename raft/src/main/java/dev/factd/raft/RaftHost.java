@@ -75,8 +75,7 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
             nodeId -> isNodeIgnored.test(nodeId),
             groups::size,
             fatalErrorHandler);
-    preloads =
-        new SnapshotPreloads(dataDirectory, context.threads.preloaders, context.threads.preparers);
+    preloads = new SnapshotPreloads(dataDirectory, context.threads.preloaders);
     peers =
         new PeerMonitor(
             context, input -> groups.values().forEach(group -> group.submitInput(input)));

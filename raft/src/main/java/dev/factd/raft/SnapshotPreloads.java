@@ -1,5 +1,6 @@
 package dev.factd.raft;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.factd.consensus.SnapshotPreloader;
 import dev.factd.raft.storage.GroupStorage;
 import dev.factd.raft.storage.SnapshotFile;
@@ -7,11 +8,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.input.ProxyInputStream;
@@ -31,7 +34,7 @@ final class SnapshotPreloads {
   private final class Preload {
     final AtomicBoolean isCancelled = new AtomicBoolean();
     final CompletableFuture<Optional<Result>> result;
-    private volatile boolean isTaken;
+    private final CountDownLatch takeLatch = new CountDownLatch(1);
     // Guarded by this.
     private CompletableFuture<?> idleSteps = CompletableFuture.completedFuture(null);
 
@@ -47,22 +50,35 @@ final class SnapshotPreloads {
                   });
     }
 
+    /** Runs behind the queued reads of other groups' snapshots. */
     void runIdleSteps(Result decoded) {
       CompletableFuture<Void> completion = new CompletableFuture<>();
       synchronized (this) {
-        idleSteps = isTaken ? idleSteps : completion;
+        idleSteps = isTaken() ? idleSteps : completion;
       }
       try {
-        while (!isTaken && decoded.state.runIdleStep()) {}
+        IdlePacer pacer = new IdlePacer();
+        while (!isTaken() && decoded.state.runIdleStep()) {
+          long pauseMillis = pacer.computePauseMillis();
+          if (pauseMillis > 0) {
+            var _ =
+                Uninterruptibles.awaitUninterruptibly(takeLatch, Duration.ofMillis(pauseMillis));
+            pacer.startInterval();
+          }
+        }
         completion.complete(null);
       } catch (RuntimeException | Error error) {
         completion.completeExceptionally(error);
       }
     }
 
+    private boolean isTaken() {
+      return takeLatch.getCount() == 0;
+    }
+
     /** Completes after the running idle step. A state whose step has failed is discarded. */
     synchronized CompletableFuture<Optional<Result>> takeResult() {
-      isTaken = true;
+      takeLatch.countDown();
       return idleSteps
           .thenCompose(_ -> result)
           .exceptionally(
@@ -76,22 +92,19 @@ final class SnapshotPreloads {
 
   private final Path dataDirectory;
   private final Executor threads;
-  private final Executor idleThreads;
   private final Map<Integer, Preload> preloads = new HashMap<>();
   private CompletableFuture<Void> discarding = CompletableFuture.completedFuture(null);
 
-  SnapshotPreloads(Path dataDirectory, Executor threads, Executor idleThreads) {
+  SnapshotPreloads(Path dataDirectory, Executor threads) {
     this.dataDirectory = dataDirectory;
     this.threads = threads;
-    this.idleThreads = idleThreads;
   }
 
   void startPreload(int groupId, SnapshotPreloader preloader) {
     discardPreload(groupId);
     Preload preload = new Preload(groupId, preloader);
     var _ =
-        preload.result.thenAcceptAsync(
-            result -> result.ifPresent(preload::runIdleSteps), idleThreads);
+        preload.result.thenAcceptAsync(result -> result.ifPresent(preload::runIdleSteps), threads);
     preloads.put(groupId, preload);
   }
 

@@ -13,10 +13,9 @@ import java.util.concurrent.ThreadFactory;
 /**
  * Gives a thread a larger share of a saturated CPU. It is for the few threads that every barrier,
  * write and election waits for, in each of several steps. See journal/overload-failover.md.
- * Optional work gets a smaller share.
  *
- * <p>It has an effect only on Linux, and a raise only with CAP_SYS_NICE or a sufficient
- * RLIMIT_NICE. {@link Thread#setPriority} has none there by default.
+ * <p>It has an effect only on Linux, with CAP_SYS_NICE or a sufficient RLIMIT_NICE. {@link
+ * Thread#setPriority} has none there by default.
  */
 public final class ThreadPriority {
   /** About nine times the weight of another thread. */
@@ -29,35 +28,22 @@ public final class ThreadPriority {
 
   /** Returns a factory whose threads call {@link #raiseCurrentThread} first. */
   public static ThreadFactory wrapFactory(ThreadFactory factory) {
-    return wrapFactory(factory, NICE_INCREMENT);
-  }
-
-  /** Returns a factory whose threads have about a ninth of the weight of another thread. */
-  public static ThreadFactory wrapBackgroundFactory(ThreadFactory factory) {
-    return wrapFactory(factory, -NICE_INCREMENT);
-  }
-
-  private static ThreadFactory wrapFactory(ThreadFactory factory, int niceIncrement) {
     return task ->
         factory.newThread(
             () -> {
-              changeNiceValue(niceIncrement);
+              raiseCurrentThread();
               task.run();
             });
   }
 
   /** The threads that the caller starts later do not inherit a negative nice value. */
   public static void raiseCurrentThread() {
-    changeNiceValue(NICE_INCREMENT);
-  }
-
-  private static void changeNiceValue(int increment) {
     if (!System.getProperty("os.name").equals("Linux")) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
       // This comes first, because linking a function takes tens of milliseconds of CPU time.
-      var _ = (int) linkFunction("nice", JAVA_INT).invokeExact(increment);
+      var _ = (int) linkFunction("nice", JAVA_INT).invokeExact(NICE_INCREMENT);
       int policy = (int) linkFunction("sched_getscheduler", JAVA_INT).invokeExact(CALLING_THREAD);
       // The zeros are a sched_param. Only a real-time policy rejects it, and ignores nice values.
       var _ =
