@@ -1,5 +1,7 @@
 # No scan at an election
 
+[index-at-the-limits.md](index-at-the-limits.md) has the later changes to the search and the restart.
+
 ## Problem
 
 A new leader reads every record, to build its reverse index and to find the stale facts. On 4.4 million facts that takes about 12 s of its loop.

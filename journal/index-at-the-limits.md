@@ -24,7 +24,7 @@ so the search keeps about half of a busy loop, and steps stay short on an idle o
 **The cost of a search.** The filter's words are loaded for 64 keys at a time. The binary searches of 32 passing keys advance together, and then their frames, slots and records are loaded.
 A record that only shares the key's 30-bit prefix is dismissed without a look at its other keys. A follower delays 8 MiB of changes in place of 4, and then searches only the excess, so a storm of up to 10 s starts no search.
 
-**The restart.** Postings need no evidence, so the node builds them after it has decoded a snapshot, at a low priority, until the replica opens (`StoreIndexer`). The replay maintains them.
+**The restart.** Postings need no evidence, so the node builds them after it has decoded a snapshot, until the replica opens (`StoreIndexer`). A thread that waits for a core pauses (`IdlePacer`). The replay maintains them.
 No record is then checked: the log says through which revision all facts were repaired, and the evidence table's slots say which keys have a later version (`ChangedKeyScan`). A pass remains for a changed function, a recovery, and too many keys.
 The same scan replaces the pass of a follower that has fallen 16 MiB behind.
 
@@ -32,7 +32,45 @@ The same scan replaces the pass of a follower that has fallen 16 MiB behind.
 
 ## Measurements
 
-MEASUREMENTS
+**24 servers, `time-breakdown/full-traffic-small-data.json`.** These are single runs with 380,000 facts in a shard. The later two also have other changes, which lighten the shard threads and move more leaderships.
+The status was sampled every 0.25 s.
+
+| | Before | `8b5f0906` | `c1fc3a85` |
+| --- | --- | --- | --- |
+| Stolen CPU time; writes a second | 15%; 73,500 | 19%; 82,300 | 7%; 102,000 |
+| New leaders with over 5,000 stale facts | 9 | 66 | 16 |
+| Their scan: median; longest, s | 1.5; 7.75 | 0.25; 0.75 | 0.25; 0.5 |
+| Searches of the replicas' own indexes, % of the shard threads | 1.3 | 0.0 | 0.0 |
+| The leaders' searches, also for storms and elections, % | 4.2 | 4.7 | 6.5 |
+| Samples of both, for each 1,000 writes a second | 90 | 64 | 56 |
+
+**One replica, `ChangeSearchBenchmark 4000000`.** Thread CPU time for a second of changes, as the medians of three alternating runs on a busy machine:
+
+| Before | Filter in groups, one key's check, a frame decoded only as far as needed | Also the grouped loads of postings and records |
+| --- | --- | --- |
+| 20.2, 21.5, 20.1 ms | 12.5, 14.0, 14.0 ms | 12.7, 12.2, 11.4 ms |
+
+The roofline is the memory's: 100,000 words of the filter, 15 cache lines for each of 2,500 passing keys, and 5 for each of about 8,000 records. At 12 to 25 ns for an overlapped miss, those 180,000 lines take 2 to 4.5 ms.
+The search takes three to five times that. Its profile is flat: the filter has 11%, and no other part over 6%. A node now pays for three searches, where it paid for twelve under a backlog, unless that lasts over 10 s.
+
+**Three nodes on eight cores, `election-scan/handover.json`,** with a million facts in a shard and 25,000 writes a second. The builds differ only by these changes. A slow function holds back the repaired revision,
+a leader is paused 0.3 s into a storm, and later all nodes are killed together. `watch_scans.py` times the scans. No run had a violation. Other work shared the machine's memory and caches.
+
+| | Before | After |
+| --- | --- | --- |
+| Scan of the new leader, s | 0.40, 1.76; 1.80 with other event times | 0.34, 0.73, 0.49 |
+| That storm, s | 1.9, 3.0; 3.3 | 2.5, 2.3, 4.2 |
+| The plain storm before it, s | 2.4, 2.1; 2.3 | 5.3, 2.6, 5.0 |
+| The load, which shows the machine's speed, s | 37.8, 37.7; 37.4 | 41.4, 34.7, 42.5 |
+| Restart of all nodes until the last is ready, s | 9.9, 9.4 | 11.1; at nice 10: 12.3, 13.5 |
+| Then the longest scan, s | 15.9, 15.0 | 13.8; at nice 10: 11.1, 12.8 |
+
+The plain storms of these runs are slower after the changes, but they fall into the compiler's warm-up. In one pair of runs with seven storms, the last five took 2.0 to 2.7 s before and 2.0 to 3.1 s after,
+and the shard threads used 42 s and 39 s. A small cost is not ruled out.
+
+**Missed: a restart without idle cores.** When all nodes restart on saturated cores, the build cannot run early, and the leaders still scan for over 10 s. It takes 3 µs a fact there, nine replicas build at once, and a thread gets about a third of a core.
+Half of the build is the merging of buffers, which rewrites each posting about nine times. A sort of all postings would save most of that, at 80 bytes a fact of temporary memory; the index in the snapshot would save it all.
+
 
 ## Rejected
 
@@ -41,8 +79,12 @@ MEASUREMENTS
 | The index in the snapshot | Every snapshot grows by a quarter, all the time, to save time that a large node spends waiting for its evidence anyway. It is the remaining option for nodes with many facts and little evidence. Not built. |
 | Scans for stale facts without postings | A leader would repeat a scan of about a second for each batch of changes until the build ends, on the cores that the build needs. Not built. |
 | The build at normal priority | In one run with three nodes on eight cores, leaders scanned for 0 to 1.2 s in place of 16 to 18. But the nodes were ready after 21 to 25 s in place of 15 to 20. |
+| The build at nice 10 | In two runs the nodes were ready after 11.6 to 13.5 s in place of 8.0 to 9.9, and even the root group's write gap grew, although the build got only 3 s of CPU time. Safepoints that wait for a starved thread are the likely cause, which was not measured. |
 | One filter or search for the node | The filter is a seventh of a search's cost. The rest belongs to one replica's postings and records. |
 | A repaired revision with exceptions for storms | It needs a new log record, and does not help a slow node, whose ordinary repairs lag too. |
 
 **Wrong guesses.** I expected the filter's cache misses to dominate the steady cost. They were 14%; the serial misses behind the 2,500 passing keys were the rest.
-And a first test of the restart seemed to show a runaway search: it had given a function and an evidence key the same name, so they shared a prefix.
+I also took the check of a single key for a harmless shortcut. But the keys of a revision skip the facts that an earlier key has visited, so it [left a fact unrepaired](bugs/former-input-hides-stale-fact.md).
+300 seeds and all tests had passed.
+
+**A changed test.** `DegradedNodeTest.leaderThatItsScanSlowsCompletesItBeforeTheHandover` needs a scan that outlasts the detection of a degraded node. It now has 64,000 facts in place of 16,000, and the same assertions.
