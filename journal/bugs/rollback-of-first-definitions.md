@@ -18,6 +18,12 @@ Concurrent defines on a node share it. A node also logs one if none has followed
 The first version used an empty write, which waits for the root leader's whole backlog. The write now has a condition, so it gets a fair share.
 
 **Cost.** A define takes one or two more commits of the root log, and has an unknown outcome if that has no leader for the timeout of a write. While facts commit and nobody writes, the root log grows by about two entries a second.
+Three nodes and a client on four cores of a busy machine, in two alternating runs with and without the revision:
+
+| | Without | With |
+| --- | --- | --- |
+| One define: median; p99 | 5.9 and 6.8 ms; 13 and 18 ms | 7.8 and 8.6 ms; 17 and 20 ms |
+| 300,000 definitions | 1.96 and 2.11 s | 2.13 and 1.99 s |
 
 **What remains.** A commit from the last second before the copies' end goes unnoticed. It is computed again from the same evidence, but may get another version.
 

@@ -81,9 +81,12 @@ class RecoveryEpochTest {
     SimulatedConsensus consensus = context.cluster.getConsensus();
     context.defineQuote();
     ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+    // Otherwise the two followers could commit before the leader's disk has the entry.
+    context.network.dropMessages(matchNode(1, SHARD_GROUP));
     assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
     // The subscriber's acknowledgement, which would confirm the commit, is not in the log yet.
     Disk oldDisk = consensus.copyDisk(SHARD_LEADER);
+    context.healNetwork();
     long revision = context.putEvidence("rate", 2).getRevision();
     assertThat(worker.commitJob(worker.takeJob())).isEqualTo(Outcome.OUTCOME_ACCEPTED);
     Notice latest = context.collectNotices("quote").getLast();
@@ -124,8 +127,12 @@ class RecoveryEpochTest {
   private static void resynchronizeSubscriber(TestCluster context, int leaderId) {
     String name = assertSubscriberMustResynchronize(context, leaderId);
     NodeApi api = context.getApi(leaderId);
+    // A stream that opened between the two calls would get NOT_FOUND.
+    context.auditSubscriber.setAbsent(true);
+    context.runFor(10);
     context.waitFor(api.unsubscribe(UnsubscribeRequest.newBuilder().setName(name).build()));
     context.waitFor(api.subscribe(SubscribeRequest.newBuilder().setName(name).build()));
+    context.auditSubscriber.setAbsent(false);
     context.runFor(500);
   }
 
