@@ -22,11 +22,10 @@ final class Scheduler {
   private static final int STORM_STEP_SIZE = 8;
 
   /**
-   * Leases follow a barrier and a leadership check by at most this time, or by twice the time that
-   * those took, so that a busy leader does not stop between them. No promise depends on the clock:
-   * the commit has a check of its own.
+   * Leases follow a barrier and a leadership check by at most this time. No promise depends on the
+   * clock: the commit has a check of its own.
    */
-  private static final long MIN_CONFIRMATION_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MAX_CONFIRMATION_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A confirmation that took longer may have passed before a pause of this node. */
   private static final long MAX_CONFIRMATION_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -39,7 +38,7 @@ final class Scheduler {
   private final LeaseTable leases;
   private final TaskStarter starter;
   private final CoalescedTask step;
-  private long confirmationExpiryNanos;
+  private long confirmedNanos;
   private boolean isConfirming;
   // Since slowSinceNanos, every confirmation has taken longer than the limit.
   private boolean areConfirmationsSlow;
@@ -63,7 +62,7 @@ final class Scheduler {
     this.leases = leases;
     this.starter = starter;
     this.step = step;
-    this.confirmationExpiryNanos = term.loop().getNanoTime();
+    this.confirmedNanos = term.loop().getNanoTime() - MAX_CONFIRMATION_AGE_NANOS;
   }
 
   /** Whether more tasks could start than the workers or this leader can take. */
@@ -87,12 +86,7 @@ final class Scheduler {
     }
     areConfirmationsSlow = isSlow;
     if (!isSlow || startNanos - slowSinceNanos >= 0) {
-      long lifetimeNanos =
-          Math.clamp(
-              2 * (now - startNanos),
-              MIN_CONFIRMATION_LIFETIME_NANOS,
-              MAX_CONFIRMATION_DURATION_NANOS);
-      confirmationExpiryNanos = now + Math.max(lifetimeNanos, confirmationExpiryNanos - now);
+      confirmedNanos = now;
     }
     requestStep();
   }
@@ -110,7 +104,7 @@ final class Scheduler {
         if (!starter.updateFunction(task)) {
           queue.skipGroup();
         }
-      } else if (now - confirmationExpiryNanos >= 0) {
+      } else if (now - confirmedNanos >= MAX_CONFIRMATION_AGE_NANOS) {
         requestConfirmation();
         break;
       } else if (!task.cause.canFinish(task.function.getMeanComputeNanos(), now)) {

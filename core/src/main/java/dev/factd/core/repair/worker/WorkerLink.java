@@ -121,10 +121,6 @@ public final class WorkerLink {
     return heldCount < session.getSlotCount() * 3 / 4;
   }
 
-  boolean hasReportedIdleSlots() {
-    return session.getHeldLeaseCount() < session.getSlotCount();
-  }
-
   @Nullable Offer findUsableOffer(FunctionState function, long now) {
     for (Offer offer : offers.getOrDefault(function, List.of())) {
       if (offer.isUsable(now)) {

@@ -237,10 +237,6 @@ public final class WorkerPool {
     link.leaseCount--;
     link.window.releaseSlots(slots);
     addCandidate(link);
-    // What exceeds the home workers then goes to a few others, whose windows grow.
-    if (link.mayYield && link.hasReportedIdleSlots() && offer.isHealthy()) {
-      candidates.addFirst(link);
-    }
   }
 
   public void sendLeases(long now) {
