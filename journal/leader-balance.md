@@ -85,8 +85,12 @@ The planner's log of the second run showed three things that the model lacked.
 
 These three changes have tests, but no measurement of their own: one machine has no relays, and its storms are too small for a lag.
 
+**At full size,** one run at `83e7bd25` had all changes and 9% stolen. By the backlog, storms took about 5 s, and 7 s with a zone lost. Two slow servers led no shard for most of the run.
+Healthy nodes made 205 transfers in 240 s, most of them between storms. Without the zone and those two, no server led more than 7 shards until a further one gave up its own. There, a shard has often only one replica that can lead.
+
 ## What is left
 
 - A shard has one thread and moves as a whole, so three shards a node balance in steps of a third. A host that becomes slow in a storm costs its detection, about 3 s, and a transfer.
 - With 19% stolen, the mean server had about two thirds of its capacity, so even a perfect balance would have needed about 7 s at that build's cost of a repair.
 - A slow root voter still forwards the root log to its share of the learners.
+- Transfers remain frequent, because the hosts' load changes within 10 to 20 s. Their effect on the latency of lookups that need a leader was not isolated.
