@@ -44,6 +44,13 @@ The status was sampled every 0.25 s.
 | The leaders' searches, also for storms and elections, % | 4.2 | 4.7 | 6.5 |
 | Samples of both, for each 1,000 writes a second | 90 | 64 | 56 |
 
+**The full size, `fulwood-10x-live.json`,** in one run at `83e7bd25`, with 9% stolen. That build ran the early postings at nice 10; `IdlePacer` has not run on separate servers.
+
+- The 63 new leaders with over 5,000 stale facts scanned for a median of 0.5 s, 1.25 s at the 90th percentile, and at most 2.25 s, against 6 to 30 s. The aim was a few hundred milliseconds, so the tail misses it. Those scans were not profiled.
+- On the three restarted nodes that were examined, the build took three to four cores for about 30 s, and ended 20 s or more before the node was ready. The restarted nodes' 21 leaderships scanned for at most 1.25 s.
+  They began after the traffic had ended, so this run has no storm on a just restarted leader.
+- **The zone's restart took 63 to 119 s, against 47 to 98 s.** Twice as many writes succeeded, and the node thread alone applies that longer root log. The build overlaps with it, and the machines had little idle time then, so it may have a share.
+
 **One replica, `ChangeSearchBenchmark 4000000`.** Thread CPU time for a second of changes, as the medians of three alternating runs on a busy machine:
 
 | Before | Filter in groups, one key's check, a frame decoded only as far as needed | Also the grouped loads of postings and records |
