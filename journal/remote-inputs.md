@@ -27,16 +27,17 @@ One request and one reply for each peer and flush interval of 10 ms are 2,300 pa
 ## Each change's gain
 
 **Read-ahead.** `experiments/remote-inputs/storms.json` ran on four nodes with 24 shards, 4 ms between nodes, and 8 cores for all processes, beside other work on the machine. Each cell is without; with.
-The figures cover the third to fifth storm, of 384,000 facts each. The pairs are of different builds, so they are no repetitions. No run had a violation.
+The figures cover the third to fifth storm, of 384,000 facts each. Only the last two pairs are of the same build. No run had a violation.
 
 | Pair | Inputs, as a multiple of the time for validating results | Shard threads, s | Peer I/O, s | All server threads but the compilers, s | Storms, s | With one node at half speed, s |
 | --- | --- | --- | --- | --- | --- | --- |
 | The previous code; also with the cache's prefetch and without a set for an only listener. 1,000 slots. | 3.6; 2.6 | 54; 47 | 2.6; 5.2 | 93; 87 | 5.8, 4.8, 4.9; 5.7, 4.8, 4.2 | 5.7; 4.5 |
 | One build; also with postponed tasks | 2.9; 2.6 | 49; 45 | 2.7; 6.2 | 88; 89 | 7.2, 5.5, 5.2; 5.7, 5.8, 6.0 | 5.3; 6.0 |
 | One build; read-ahead alone | 3.2; 2.6 | 55; 45 | 3.4; 6.6 | 94; 91 | 20.4, 15.9, 12.6; 6.8, 6.1, 5.4 | 5.7; 5.9 |
+| The same again | 2.6; 2.4 | 53; 47 | 2.9; 6.1 | 91; 92 | 12.9, 11.1, 5.5; 8.2, 5.7, 6.4 | 5.8; 5.8 |
 
-It takes 9 to 17% off the shard threads, and moves up to four fifths of that to the I/O threads. **These runs show no gain in a storm's time.** The long storms of the last row overlapped, because the first two had run on cold compilers.
-That also happened with read-ahead. The change to the listeners was not measured alone.
+It takes 9 to 17% off the shard threads, and moves up to four fifths of that to the I/O threads. **The total CPU time hardly changes, and the storms' times vary too much to show a gain.** The long storms overlapped, because the first two had run on cold compilers.
+That also happened with read-ahead, in other runs for up to 27 s. The change to the listeners was not measured alone.
 
 In virtual time, on seed 55017 at scale 0.25, `stream` is unchanged, and the storms of `deep` take 867 and 828 ms, against 854 and 830 without read-ahead. Neither has long lists with remote inputs.
 Few seeds of the simulation have those either. With every stale fact in a list, and batches from one row, 300 seeds passed with 323 replies to fetches.
@@ -63,7 +64,7 @@ So the control lane costs CPU time where packets are cheap, and the timer recove
 | Stolen, % | 15 | 19 | 7 |
 
 **A cost: fenced leases.** Up to 354,000 of 2.3 million runs were fenced in runs with 500 slots in a worker process. Those processes lacked CPU time, held over 100,000 leases, and paused for 0.5 to 0.8 s to collect.
-The limit of waits for each tick had also limited their leases, as it never did where inputs are local. Without read-ahead at most 27,000 were fenced, so it does add to that overload. On 24 servers, with 50 slots in a process, 46,000 of 22.5 million were.
+The limit of waits for each tick had also limited their leases, as it never did where inputs are local. The previous code had at most 27,000, so read-ahead may add to that overload. With 200 slots in a process it did not: 2,000 and 54,000, against 80,000 and 46,000 without it. On 24 servers, with 50 slots in a process, 46,000 of 22.5 million were.
 
 **The roofline is missed by far.** By the profile and an estimated count, a fetched input costs about 5 µs: half on its owner, and half to find and store it. Subscriptions also keep over half of their cost, because a stale input needs one.
 That applies to the steady writes, whose inputs and readers go stale together, to the start of each level, and to the inputs of slow leaders. Their shares were not separated. What is left is 0.38 of a server's 3.7 busy cores.
