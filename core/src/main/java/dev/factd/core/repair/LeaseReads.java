@@ -104,12 +104,7 @@ final class LeaseReads {
     lease.takePendingRead();
     if (failure == null) {
       // The lease must not keep its slot: the shortage may last.
-      Computation read = describeRefusedRun(lease, request);
-      if (runAdmission.admitRun(lease.task, read, 0) == null) {
-        tasks.recordAbortedRun(lease.task, read);
-      } else {
-        lease.task.areReadsIncomplete = true;
-      }
+      recordRefusedRun(lease.task, describeRefusedRun(lease, request));
       session.answerRead(request, Outcome.OUTCOME_PARKED);
       leases.deferForMemory(lease, Outcome.OUTCOME_PARKED);
     } else {
@@ -118,6 +113,14 @@ final class LeaseReads {
           describeRefusedRun(
               lease, request, hash -> Math.min(baseRevision, term.evidence().getVersion(hash)));
       leases.failLease(lease, read, failure, Outcome.OUTCOME_DEFINITION_REFUSED);
+    }
+  }
+
+  private void recordRefusedRun(Task task, Computation read) {
+    if (runAdmission.admitRun(task, read, 0) == null) {
+      tasks.recordAbortedRun(task, read);
+    } else {
+      task.areReadsIncomplete = true;
     }
   }
 
@@ -312,6 +315,9 @@ final class LeaseReads {
       tasks.recordAttempt(task, read, missing.isEmpty() || isGuarded ? missing : requested);
       // A change that was processed during the run causes no further check.
       tasks.dropStaleAttempt(task);
+    } else if (lease.isSuperseded && isGuarded) {
+      // No further run follows until the guard ends, so waits and listings need these reads.
+      recordRefusedRun(task, read);
     }
     lease.offer.getSession().answerRead(request, Outcome.OUTCOME_PARKED);
     if (refusal == null || countUnadmittedRuns(task, missing) < MAX_UNADMITTED_RUN_COUNT) {

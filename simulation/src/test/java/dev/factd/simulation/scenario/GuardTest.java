@@ -14,6 +14,7 @@ import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.SourceKeys;
 import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteRequest;
+import dev.factd.simulation.client.Job;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.model.Key;
@@ -237,6 +238,23 @@ class GuardTest {
 
     FactStatus status = context.lookupFact(1, "landed").getStatus();
     OpenBugException.assertBugIsFixed(() -> assertThat(status).isEqualTo(FACT_STATUS_STALE));
+  }
+
+  @Test
+  void factDependsOnAGuardedRecordThatItsRunRequestedAfterASweep() {
+    TestCluster context = new TestCluster(1, 1, 1 << 30, 50);
+    context.defineQuote();
+    ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+    Job job = worker.takeJob();
+    context.putEvidence(GUARD_KEY, 1);
+    context.writeChange(Change.newBuilder().setDeleteEvidence("rate").build());
+    context.runFor(1_000);
+
+    worker.startRead(job, Key.ofEvidence("cost/1"));
+    context.runFor(5);
+
+    assertThat(listDependents(context, KeyKind.KEY_KIND_EVIDENCE, "cost/1"))
+        .containsExactly("quote");
   }
 
   private static void endGuard(TestCluster context) {
