@@ -62,17 +62,19 @@ Its coordinator collected garbage every 2.5 s, in step with the storms. It kept 
 
 | Build | Single: leader's thread, µs | A follower's | Overload: goodput, thousands/s | Light client's p50, ms | Its slowest of about 195 |
 | --- | --- | --- | --- | --- | --- |
-| `ef6abe49` | 4.67, 4.68, 4.37 | 3.31, 3.33, 3.03 | 149, 134, 143 | 306, 368, 391 | 2,358, 3,970, 3,814 |
+| `ef6abe49` | 4.67, 4.68, 4.37, 4.89 | 3.31, 3.33, 3.03, 3.49 | 149, 134, 143, 139 | 306, 368, 391, 224 | 2,358, 3,970, 3,814, 3,899 |
 | Fair shares | 4.54 | 3.21 | 170, 151* | 101, 112* | 334, 283* |
 | Encoded writes | 2.84, 3.40, 4.47* | 2.23, 2.78, 3.83* | 359, 308, 325* | 50, 57, 55* | 210, 273, 280* |
 | Grouped rows, responses, a window of 32,768 | 3.87 | 3.23 | 381 | 92 | 326 |
 | The compaction's filter | 3.08, 3.05 | 2.49, 2.56 | 322, 321 | 110, 111 | 312, 382 |
+| The final window | 3.51, 2.98, 3.27 | 2.91, 2.47, 2.62 | 296, 303, 328 | 68, 64, 56 | 251, 207, 324 |
 
 The runs with * offered 600,000 a second, and those of encoded writes also had a profiler. The host moves a run by up to 40%, so only the first two steps' gains exceed the noise.
 Once compiled, the leader took 3.83 µs before and 2.36 to 2.45 after, at 239,000 and 326,000 to 354,000 writes a second. An overload thus cut the old goodput to 60% of its peak, and leaves the new one at its peak.
-On 24 servers, the compaction fell from 9% of a follower's thread to 3%. Bulk loads show no change: 2.0 to 2.8 µs a record before, and 1.9 to 2.9 after.
+On 24 servers, the compaction fell from 9% of a follower's thread to 3%. Bulk loads show no change: 2.0 to 2.9 µs a record before, and 1.9 to 2.9 after.
+The phase `expiring=1500000` made 176,000 puts a second before (one run), and 202,000 and 203,000 after. It includes compilation. The expiries still take the general path.
 
-Not timed by themselves: `WritePacer`, the omitted fence, the prefetches of expiries and the rule for resends. The `fenced` phase cost the old leader 4.5 to 4.8 µs, against those 3.83.
+Not timed by themselves: `WritePacer`, the omitted fence and the rule for resends. The `fenced` phase cost the old leader 4.5 to 4.8 µs, against those 3.83.
 
 ## What stands in the way
 

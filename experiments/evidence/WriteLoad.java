@@ -166,7 +166,10 @@ public class WriteLoad {
     for (int index = 0; index < changeCount; index++) {
       byte[] value = ByteBuffer.allocate(VALUE_BYTES).putLong(ThreadLocalRandom.current().nextLong()).array();
       Put.Builder put = Put.newBuilder().setKey("item/" + (10_000_000 + keys.getAsLong()));
-      request.addChanges(Change.newBuilder().setPut(put.setTtlMs(ttlMillis).setValue(ByteString.copyFrom(value))));
+      if (ttlMillis > 0) {
+        put.setTtlMs(ttlMillis);
+      }
+      request.addChanges(Change.newBuilder().setPut(put.setValue(ByteString.copyFrom(value))));
     }
     return request;
   }
