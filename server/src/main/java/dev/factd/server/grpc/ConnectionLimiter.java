@@ -1,16 +1,13 @@
 package dev.factd.server.grpc;
 
-import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.RateLimiter;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,13 +20,8 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   private static final UnixOperatingSystemMXBean SYSTEM =
       (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-  private static final AtomicInteger TOTAL_CONNECTION_COUNT = new AtomicInteger();
-
-  // Counting the open descriptors takes time in proportion to their number.
-  private static final Supplier<Long> OTHER_DESCRIPTOR_COUNT =
-      Suppliers.memoizeWithExpiration(
-          () -> Math.max(0, SYSTEM.getOpenFileDescriptorCount() - TOTAL_CONNECTION_COUNT.get()),
-          Duration.ofSeconds(1));
+  private static final DescriptorCounter DESCRIPTORS =
+      new DescriptorCounter(SYSTEM::getOpenFileDescriptorCount, System::nanoTime);
 
   private final RateLimiter logLimiter = RateLimiter.create(0.1);
   private final AtomicInteger connectionCount = new AtomicInteger();
@@ -53,7 +45,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel connection = (Channel) message;
-    long descriptorLimit = SYSTEM.getMaxFileDescriptorCount() - OTHER_DESCRIPTOR_COUNT.get();
+    long descriptorLimit = SYSTEM.getMaxFileDescriptorCount() - DESCRIPTORS.countOtherDescriptors();
     if (connectionCount.get() < reservedCount.getAsInt() + descriptorLimit / descriptorDivisor) {
       addConnections(1);
       connection.closeFuture().addListener(_ -> addConnections(-1));
@@ -73,6 +65,6 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   private void addConnections(int count) {
     connectionCount.addAndGet(count);
-    TOTAL_CONNECTION_COUNT.addAndGet(count);
+    DESCRIPTORS.addConnections(count);
   }
 }
