@@ -220,17 +220,17 @@ final class Convergence {
   }
 
   /** Returns how many root voters the nodes can have, with at most two in a zone. */
-  private static int countSpreadVoters(Topology topology) {
+  static int countSpreadVoters(Topology topology) {
+    // A node without a label fails alone, like a zone with one node.
     Multiset<String> zones =
-        HashMultiset.create(Lists.transform(topology.getNodesList(), NodeInfo::getZone));
-    int spreadCount =
-        zones.entrySet().stream()
-            .mapToInt(
-                zone ->
-                    "".equals(zone.getElement()) ? zone.getCount() : Math.min(2, zone.getCount()))
-            .sum();
-    // With two zones, no number of voters outlasts either.
-    return zones.contains("") || zones.elementSet().size() > 2 ? spreadCount : zones.size();
+        HashMultiset.create(
+            Lists.transform(
+                topology.getNodesList(),
+                node -> node.getZone().isEmpty() ? "node " + node.getId() : node.getZone()));
+    // With two zones, no number of voters outlasts the zone that has the majority.
+    return zones.elementSet().size() > 2
+        ? zones.entrySet().stream().mapToInt(zone -> Math.min(2, zone.getCount())).sum()
+        : zones.size();
   }
 
   /** Compares the layout with the requested members, the groups' voters and the disks. */
