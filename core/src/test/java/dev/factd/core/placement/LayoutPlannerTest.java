@@ -249,6 +249,12 @@ class LayoutPlannerTest {
               && medianZones.size() == 1
               && machines.stream().filter(name -> name.startsWith(majorityZone)).distinct().count()
                   == 1;
+      if (needsSharedMachine) {
+        assertThat(labeled.getShardsList())
+            .as("zones of the majorities before planning, with seed %d", seed)
+            .map(shard -> shard.getReplicasList().stream().map(zones::get).sorted().toList().get(1))
+            .containsOnly(majorityZone);
+      }
       boolean needsThreeVoters =
           nodeCount < 5
               || favorsThreeVoters(zones, groups.getFirst())

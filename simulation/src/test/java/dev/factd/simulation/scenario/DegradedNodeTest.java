@@ -161,7 +161,7 @@ class DegradedNodeTest {
 
       assertThat(degradedScanMillis).isPositive();
       // The last poll may precede the last pages.
-      assertThat(staleCount).isGreaterThan(60_000);
+      assertThat(staleCount).isGreaterThan(63_000);
     }
   }
 
