@@ -31,7 +31,9 @@ def _steal_time(core: int, share: float) -> None:
 
 
 def _list_descendants(pid: int) -> list[int]:
-    children = [int(child) for path in Path(f"/proc/{pid}/task").glob("*/children") for child in path.read_text().split()]
+    children = [
+        int(child) for path in Path(f"/proc/{pid}/task").glob("*/children") for child in path.read_text().split()
+    ]
     return [pid, *(descendant for child in children for descendant in _list_descendants(child))]
 
 
@@ -53,9 +55,13 @@ def main() -> int:
     shares = {int(node): float(share) for node, share in (pair.split("=") for pair in sys.argv[1].split(",") if pair)}
     cores = sorted(os.sched_getaffinity(0))
     # The optimizing compiler would take most of a single core for the whole run.
-    java_options = "-XX:ActiveProcessorCount=1 -XX:TieredStopAtLevel=1 -Xmx1500m " + os.environ.get("FACTD_JAVA_OPTIONS", "")
+    java_options = "-XX:ActiveProcessorCount=1 -XX:TieredStopAtLevel=1 -Xmx1500m " + os.environ.get(
+        "FACTD_JAVA_OPTIONS", ""
+    )
     environment = {**os.environ, "FACTD_JAVA_OPTIONS": java_options}
-    with subprocess.Popen(sys.argv[2:], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=environment) as bench:
+    with subprocess.Popen(
+        sys.argv[2:], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=environment
+    ) as bench:
         for line in bench.stdout:
             print(line, end="", flush=True)
             if "loaded in" in line:
