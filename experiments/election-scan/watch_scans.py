@@ -9,9 +9,8 @@ import sys
 import threading
 import time
 
-import grpc
-
-from factd.v1 import cluster_pb2
+import grpc  # type: ignore[import-untyped]
+from factd.v1 import cluster_pb2  # type: ignore[import-not-found]
 
 POLL_INTERVAL_S = 0.05
 RETRY_OPTIONS = [("grpc.initial_reconnect_backoff_ms", 200), ("grpc.max_reconnect_backoff_ms", 200)]

@@ -62,6 +62,7 @@ def main() -> int:
     with subprocess.Popen(
         sys.argv[2:], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=environment
     ) as bench:
+        assert bench.stdout
         for line in bench.stdout:
             print(line, end="", flush=True)
             if "loaded in" in line:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs `factd bench`, and prints the CPU time of the servers and the packets of each phase.
 
-Usage: measure.py COMMAND...
+Usage: measure_inputs.py COMMAND...
 
 The CPU time omits the compiler threads. The packets are those of the whole network namespace.
 """
