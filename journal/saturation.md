@@ -81,8 +81,46 @@ The ranges of the first storm overlap, so that shows no gain. **Each row below i
 
 - **The SDK is the largest part,** also on the old servers. 0.6.0 has no run of 31 s, but its stale facts never drained between these two storms.
 - **`LookupPacer`'s own gain in the storms is not shown.** It halves the clients' CPU time in a storm (4.4 to 2.3 cores) and the messages of `client-io`, and can raise the lookup p50. In one pair of runs of
-  `experiments/saturation/overloaded-quarter.json` on 8 cores, the whole SDK change raised that from 42 to 65 ms, and left the storms as they were. Three nodes with all shards never had the 2 ms tick all the time, so that copy does not reproduce the collapse.
+  `experiments/saturation/overloaded-quarter.json` on 8 cores, the whole SDK change raised that from 42 to 65 ms, and left the storms as they were. That copy does not reproduce the collapse: its storms take 5 and 3 s on 0.6.0.
 - **The longer periods show no gain in the storms by themselves.** With the interval, they lowered the switches of `client-io` and `worker-io` from 47,000 to 31,000 a second.
+
+## All changes since 0.6.0
+
+The whole workload, with each release's own benchmark, in three alternating runs. The newer build (ed8d68f6) also has the new scheduler, input fetches, write path and failover. No run had a violation.
+
+| | 0.6.0 (ef6abe49) | ed8d68f6 | Aim |
+| --- | --- | --- | --- |
+| Stolen CPU time, s | 790, 41, 3 | 252, 44, 0 | |
+| First storm, s | 76, 71, 71 | **12.6, 11.4,** 4.8 | 10 |
+| Second storm | 61, 56, 56 | **12.3,** 5.4, 4.4 | 10 |
+| Third, with the root leader's kill | 47, 42, 42 | **14.2,** 8.4, 5.8 | 10 |
+| Fourth | 17, 12, 12 | 4.4, 3.5, 3.7 | 10 |
+| Lookup p50, ms | 3,432, 648, 419 | 156, 74, 45 | |
+| Lookup p99, ms | 15,245, 5,333, 2,515 | 2,029, 1,371, 423 | |
+| Write p99, s | 6.8, 15.7, 7.9 | 2.0, 1.4, 0.3 | 3.5 |
+| Gap in writes, s | 2.2, 13.0, 6.1 | 1.3, 1.2, 0.4 | 1.7 |
+| Restart, s | 33.9, 26.5, 25.7 | **17.5, 14.8, 14.2** | 14 |
+| Commits, millions | 1.57, 1.63, 1.61 | 1.73, 1.73, 1.74 | |
+| Elections | 4, 7, 7 | 7, 7, 7 | |
+
+**The aim of 10 s holds on a quiet host, and not while the host takes CPU time.** The machine has no slack: the steady writes alone need about 18,000 commits a second.
+
+The costs, with `--duration 26`, in three alternating runs of the same two builds:
+
+| | 0.6.0 | ed8d68f6 |
+| --- | --- | --- |
+| `fulwood-small.json`: stolen CPU time, s | 38, 1, 108 | 34, 0, 0 |
+| First storm; second, s | 3.58, 3.51, 3.48; 3.37, 3.34, 3.33 | 3.62, 3.53, 3.52; **3.58, 3.41, 3.39** |
+| Lookup p50; p99, ms | 1.5, 1.3, 1.3; 11.2, 9.6, 8.8 | 1.6, 1.2, 1.2; 10.7, 7.1, 8.1 |
+| Stale-hit p99 of the first storm; of the second, ms | 184, 149, 143; 83, 74, 91 | **327, 300, 376; 170, 125, 108** |
+| `fulwood-fleet.json`: stolen CPU time, s | 259, 2, 2 | 28, 94, 1 |
+| First storm; second, s | 8.1, 7.4, 7.2; 7.7, 5.5, 6.8 | 5.8, 6.0, 5.6; 5.0, 6.3, 4.6 |
+| Lookup p50; p99, ms | 39, 18, 24; 330, 249, 221 | 13, 24, 7; 288, 243, 166 |
+
+**The stale hits of `fulwood-small.json` are slower, and the cause was not isolated.** One run with only this entry's changes, the home workers, and the first changes to failover and leaderships had 149 and 66 ms.
+So the later changes to the classes of repairs, the search or the read-ahead of inputs are the first candidates.
+
+The generated shapes `deep` and `stream` (seed 91377) ran once with both intervals off and once with them on. They were faster with them, but the host took 324 and 504 s against 57 and 110 s, so **those runs decide nothing.** Churn, idle chains and peak rates were not timed.
 
 ## Wrong guesses
 
@@ -95,5 +133,5 @@ The ranges of the first storm overlap, so that shows no gain. **Each row below i
 
 ## What is left
 
-The machine is still saturated, and about 50 cores' worth of threads still wait. Lookups take 10 of the 24 running cores, half in the clients and half in `client-io`, with about 25,000 requests a second at 8 keys each.
+The machine is still saturated, and about 70 cores' worth of threads still wait. Lookups take 10 of the 24 running cores, half in the clients and half in `client-io`, with about 25,000 requests a second at 8 keys each.
 A request of up to 64 keys is still read twice, which was 4% of the servers' samples, and a forwarded result still has a response of its own. The benchmark's sleeping slots take 2.5 cores.
