@@ -139,6 +139,12 @@ To understand the design, start with [sharding](sharding.md), [staleness detecti
 | [The virtual benchmark](virtual-benchmark.md) | How is a scheduling change measured without noise? |
 | [The baseline](baseline.md), [performance history](performance-history.md) | How fast were earlier versions? |
 | [Time breakdown](time-breakdown.md) | Where does a storm's time go on 24 servers, and why are the last servers last? |
+| [The tail on 24 servers](tail-runs.md) | Where does it go after the changes below, and what still stands in the way? |
+| [Leaderships by load](leader-balance.md) | How does repair work leave a slow server? |
+| [The root leader's thread](root-thread.md) | What does a write cost there, and how do writers share it? |
+| [The index at the limits](index-at-the-limits.md) | How do new and restarted leaders find stale facts at full size? |
+| [Storms beside writes](storms-beside-writes.md), [remote inputs](remote-inputs.md) | What does a repair cost beside 100,000 writes a second? |
+| [Saturation](saturation.md), [failover under overload](overload-failover.md) | What delays storms, failovers and restarts when the CPU is saturated? |
 | [Cost of the fixes](cost-of-fixes.md) | Did the bug fixes since 0.6.0 cost speed? |
 | [Isolated gains](isolated-gains.md) | What did changes that landed together gain alone? |
 | [The bottleneck at each size](scale.md) | What stopped larger clusters? |

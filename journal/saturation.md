@@ -84,11 +84,11 @@ The ranges of the first storm overlap, so that shows no gain. **Each row below i
   `experiments/saturation/overloaded-quarter.json` on 8 cores, the whole SDK change raised that from 42 to 65 ms, and left the storms as they were. That copy does not reproduce the collapse: its storms take 5 and 3 s on 0.6.0.
 - **The longer periods show no gain in the storms by themselves.** With the interval, they lowered the switches of `client-io` and `worker-io` from 47,000 to 31,000 a second.
 
-## All changes since 0.6.0
+## All changes together
 
-The whole workload, with each release's own benchmark, in three alternating runs. The newer build (ed8d68f6) also has the new scheduler, input fetches, write path and failover. No run had a violation.
+The whole workload, with each build's own benchmark, in three alternating runs. The newer build (ed8d68f6) also has the new scheduler, input fetches, write path and failover. No run had a violation.
 
-| | 0.6.0 (ef6abe49) | ed8d68f6 | Aim |
+| | ef6abe49: 0.6.0 with later bug fixes | ed8d68f6 | Aim |
 | --- | --- | --- | --- |
 | Stolen CPU time, s | 790, 41, 3 | 252, 44, 0 | |
 | First storm, s | 76, 71, 71 | **12.6, 11.4,** 4.8 | 10 |
@@ -107,7 +107,7 @@ The whole workload, with each release's own benchmark, in three alternating runs
 
 The costs, with `--duration 26`, in three alternating runs of the same two builds:
 
-| | 0.6.0 | ed8d68f6 |
+| | ef6abe49 | ed8d68f6 |
 | --- | --- | --- |
 | `fulwood-small.json`: stolen CPU time, s | 38, 1, 108 | 34, 0, 0 |
 | First storm; second, s | 3.58, 3.51, 3.48; 3.37, 3.34, 3.33 | 3.62, 3.53, 3.52; **3.58, 3.41, 3.39** |

@@ -3,6 +3,8 @@
 **Question.** On 24 servers, half of a storm's facts were repaired in 3 to 5 s and the last in 18 to 54 s ([scale-live.md](scale-live.md)). That run had no measured split of the servers' time.
 What do the servers of release 0.6.0 do until 90% of them have finished, and why are the last ones last? One machine cannot answer it: `fulwood-10x-live.json` needs about 480 GiB, and the tail comes from differences between machines.
 
+[tail-runs.md](tail-runs.md#3-the-full-size) has the same table after the changes that this one led to.
+
 **Answer.** Storms took 14 to 63 s against a limit of 3.8 s. Half of a storm's facts were announced about 3 to 5 s after its write was acknowledged, unless it met a churn. The rest waited for a few servers, which had lost a quarter or more of their
 CPU time to their hosts, led the root group, or had taken over a neighbor's shards. Until 90% of the servers had finished, the mean server was 25 to 50% idle, and the workers' slots 44 to 71%.
 
