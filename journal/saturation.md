@@ -119,6 +119,8 @@ The costs, with `--duration 26`, in three alternating runs of the same two build
 
 **The stale hits of `fulwood-small.json` are slower, and the cause was not isolated.** One run with only this entry's changes, the home workers, and the first changes to failover and leaderships had 149 and 66 ms.
 So the later changes to the classes of repairs, the search or the read-ahead of inputs are the first candidates.
+Three alternating runs then gave 163, 158 and 137 ms for the first storm at `6a08392b`, and 197, 175 and 199 ms at `15f63462`, which adds the read-ahead, the search and the home workers. The second storm had 86, 78 and 76 against 103, 112 and 99 ms.
+So those explain a part, and the commits after them, which begin with the classes, the larger part.
 
 The generated shapes `deep` and `stream` (seed 91377) ran once with both intervals off and once with them on. They were faster with them, but the host took 324 and 504 s against 57 and 110 s, so **those runs decide nothing.** Churn, idle chains and peak rates were not timed.
 

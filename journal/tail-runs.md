@@ -98,7 +98,7 @@ Times are seconds from the storm's write. Three numbers are half, 90% and the la
 | --- | --- | --- |
 | Lookups: p50; p99, ms | 40; 294 | 27; 182 |
 | Steady writes a second that succeeded; p50; p99 | 53,500; 7.7 s; the timeout | All 102,000; 45 ms; 528 ms |
-| The root leader's thread: running; runnable, % | 60 to 69; 25 to 33 | About 50 to 65; 10 to 27 |
+| The root leader's thread: running; runnable, % | 60 to 69; 25 to 33 | Mostly 48 to 61; 11 to 27 |
 | Load of the evidence; of the facts, s; elections in it | 226; 721; 209 | 156; 376; 151 |
 | Elections during the traffic, with transfers | 97 | **287** |
 | Restart of a zone, until ready, s | 47 to 98 | **63 to 119** |
@@ -111,7 +111,7 @@ Times are seconds from the storm's write. Three numbers are half, 90% and the la
 | --- | --- |
 | The storm during the churn, 17.8 s | It shares the slots with the churn's 3 million facts, which are repaired again and again. The functions that ran meanwhile alone need 13.4 s of all slots. The churning key's own writes were held for up to 8 s, and a dependent was stale for up to 31 s. |
 | The storm in which a zone is killed, 8.7 s | Commits on some shard paused for 2.4 s, and level 1 ended only at 6.6 s, while 15 servers led all shards. With the zone already down, a storm takes 6.0 s. |
-| One storm's write, 376 ms | Eight nodes were catching up, and the root leader was sending about twice its usual bytes. It was not traced. |
+| One storm's write, 376 ms | Eight nodes were catching up then. It was not traced. |
 | A storm on a leader without its index | It did not occur: the three nodes examined had built their indexes before they were ready, and no restarted node was ready before the last storm. So that aim is shown only by a simulation test. |
 | **The restart is slower** | The root log to catch up is twice as long, since all writes succeed, and the node thread applies it alone. For the last 20 to 30 s that thread was 70 to 90% busy on a half-idle machine, and the traffic had ended for part of it. The early index build takes 3 to 4 cores before that, and may have a share. The root leader that restarted at 122 s was again not ready at 161 s. |
 | Elections without a fault | Most are planned transfers: 205 of the 240 changes of leader that the samples show left a healthy node. The 151 during the load were not classified. |
