@@ -53,6 +53,8 @@ final class FencedWriter {
   private long stateVersion;
   private volatile Position position = Position.NONE;
   private volatile long lsnVersion;
+  private int maxHoldMillis;
+  private int heldMillis;
   private @Nullable RunningWrite runningWrite;
 
   FencedWriter(FactdClient client, SourceConfig config) {
@@ -69,6 +71,7 @@ final class FencedWriter {
    */
   void claimSource(ChangeSet changes) {
     runningWrite = null;
+    heldMillis = 0;
     GetResponse response = client.getAll(List.of(stateKey));
     EvidenceRecord record = response.getRecords(0);
     SourceState stored = SourceState.decodeRecord(record);
@@ -121,11 +124,21 @@ final class FencedWriter {
     return lsnVersion;
   }
 
+  /** Returns the time for which the cluster has held that write. */
+  int getHeldMillis() {
+    return heldMillis;
+  }
+
   boolean isIdle() throws InterruptedException {
     if (runningWrite != null && runningWrite.response().isDone()) {
       awaitWrite();
     }
     return runningWrite == null;
+  }
+
+  /** Sets the longest hold of the next COALESCED writes. */
+  void setMaxHoldMillis(int millis) {
+    maxHoldMillis = millis;
   }
 
   /** Waits for the previous write, and then sends {@code changes}, which it takes over. */
@@ -140,8 +153,7 @@ final class FencedWriter {
         createRequest(changes, stateVersion)
             .addConditions(Condition.newBuilder().setKey(positionKey).setVersion(lsnVersion))
             .setKeepsUnchangedVersions(mode != Mode.RELOAD);
-    WriteRequest request =
-        builder.setMaxHoldMs(mode == Mode.COALESCED ? config.maxHoldMillis : 0).build();
+    WriteRequest request = builder.setMaxHoldMs(mode == Mode.COALESCED ? maxHoldMillis : 0).build();
     boolean isLarge =
         request.getChangesCount() > Limits.MAX_BATCH_COUNT
             || request.getSerializedSize() > Limits.MAX_REQUEST_BYTES - Limits.MAX_KEY_BYTES;
@@ -172,7 +184,9 @@ final class FencedWriter {
       return;
     }
     try {
-      lsnVersion = getRevision(write.response().get());
+      WriteResponse response = write.response().get();
+      lsnVersion = getRevision(response);
+      heldMillis = response.getHeldMs();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }

@@ -34,6 +34,7 @@ final class Heartbeat {
   private final String leaseKey;
   private final Duration leaseTtl;
   private final long intervalNanos;
+  private final HoldBudget budget;
   private long coveredNanos;
   private boolean hasUnusedLease;
 
@@ -46,6 +47,11 @@ final class Heartbeat {
         Comparators.min(config.heartbeatTtl.dividedBy(RENEWALS_PER_TTL), MAX_RENEWAL_INTERVAL)
             .toNanos();
     this.coveredNanos = System.nanoTime() - intervalNanos;
+    this.budget = new HoldBudget(config, coveredNanos);
+  }
+
+  HoldBudget getHoldBudget() {
+    return budget;
   }
 
   /** Deletes the heartbeat, and voids a renewal that is in flight. */
@@ -77,6 +83,7 @@ final class Heartbeat {
     if (ttlMillis <= 0) {
       return NO_RENEWAL;
     }
+    budget.recordRenewal(ttlMillis, System.nanoTime());
     WriteRequest request =
         WriteRequest.newBuilder()
             .addChanges(createPut(SystemKeys.getSourceHeartbeatKey(config.name), ttlMillis))
@@ -97,7 +104,8 @@ final class Heartbeat {
   }
 
   private long getRemainingMillis(long nanos) {
-    return config.heartbeatTtl.minusNanos(System.nanoTime() - nanos).toMillis();
+    long now = System.nanoTime();
+    return budget.getHeartbeatTtl(now).minusNanos(now - nanos).toMillis();
   }
 
   private static Change createPut(String key, long ttlMillis) {

@@ -47,10 +47,8 @@ public final class SourceConfig {
   private static final int DEFAULT_HEARTBEAT_TTL_MILLIS = 10_000;
   private static final int MAX_HEARTBEAT_TTL_MILLIS = 86_400_000;
 
-  /**
-   * The cluster would hold a write for up to 16 s for one slow fact, and with it all later rows.
-   */
-  private static final int DEFAULT_MAX_HOLD_MILLIS = 1000;
+  /** Covers the cluster's longest hold. */
+  private static final int DEFAULT_EXTENDED_TTL_MILLIS = Limits.MAX_HOLD_MILLIS + 4000;
 
   final String name;
   final String url;
@@ -60,6 +58,8 @@ public final class SourceConfig {
   final String publication;
   final String slot;
   final Duration heartbeatTtl;
+  // Replaces heartbeatTtl while writes need long holds. A configured time to live never grows.
+  final Duration extendedHeartbeatTtl;
   final int maxHoldMillis;
   final List<TableMapping> tables = new ArrayList<>();
 
@@ -87,12 +87,11 @@ public final class SourceConfig {
     passwordFile = passwordPath == null ? null : file.resolveSibling(passwordPath);
     publication = getIdentifier(root, "publication", getDefaultIdentifier());
     slot = getIdentifier(root, "slot", getDefaultIdentifier());
-    heartbeatTtl =
-        Duration.ofMillis(
-            getInteger(root, "heartbeat_ttl_ms", 1000, MAX_HEARTBEAT_TTL_MILLIS)
-                .orElse(DEFAULT_HEARTBEAT_TTL_MILLIS));
+    OptionalInt ttlMillis = getInteger(root, "heartbeat_ttl_ms", 1000, MAX_HEARTBEAT_TTL_MILLIS);
+    heartbeatTtl = Duration.ofMillis(ttlMillis.orElse(DEFAULT_HEARTBEAT_TTL_MILLIS));
+    extendedHeartbeatTtl = Duration.ofMillis(ttlMillis.orElse(DEFAULT_EXTENDED_TTL_MILLIS));
     maxHoldMillis =
-        getInteger(root, "max_hold_ms", 0, Limits.MAX_HOLD_MILLIS).orElse(DEFAULT_MAX_HOLD_MILLIS);
+        getInteger(root, "max_hold_ms", 0, Limits.MAX_HOLD_MILLIS).orElse(Limits.MAX_HOLD_MILLIS);
     checkArgument(
         root.path("tables").isArray() && !root.path("tables").isEmpty(),
         "tables must be a list with at least one table");

@@ -115,7 +115,7 @@ final class TransactionBatcher {
     if (reload != null || !writer.isIdle()) {
       return;
     }
-    var _ = heartbeat.sendRenewal(writer.getLastRevision());
+    renewHeartbeat();
     if (!pending.isEmpty() || monitor.hasProbeThrough(pendingLsn)) {
       sendPending(pending.isFull() ? FencedWriter.Mode.IMMEDIATE : FencedWriter.Mode.COALESCED);
     }
@@ -128,14 +128,20 @@ final class TransactionBatcher {
       pending.setValue(SystemKeys.getSourceLsnKey(config.name), FencedWriter.encodeLsn(pendingLsn));
     }
     writer.awaitWrite();
-    var _ = heartbeat.sendRenewal(writer.getLastRevision());
+    renewHeartbeat();
     if (probe != null) {
       pending.setValue(
           SourceKeys.getSourceBarrierKey(config.name),
           ByteString.copyFromUtf8(Long.toString(probe.revision())));
       heartbeat.addLease(pending, probe.nanos());
     }
+    writer.setMaxHoldMillis(heartbeat.getHoldBudget().getMaxHoldMillis(System.nanoTime()));
     writer.startWrite(pending, pendingPosition, mode);
     pending = new ChangeSet();
+  }
+
+  private void renewHeartbeat() {
+    heartbeat.getHoldBudget().recordHold(writer.getHeldMillis(), System.nanoTime());
+    var _ = heartbeat.sendRenewal(writer.getLastRevision());
   }
 }

@@ -29,7 +29,7 @@ class SourceConfigTest {
   void readsAFileWithAByteOrderMark() throws IOException {
     SourceConfig config = readConfig("\uFEFF" + VALID_TEXT.replace("\n", "\r\n"));
 
-    assertThat(config.maxHoldMillis).isEqualTo(1000);
+    assertThat(config.maxHoldMillis).isEqualTo(16_000);
     assertThat(config.slot).isEqualTo("factd_erp");
     assertThat(config.passwordFile).isEqualTo(directory.resolve("password"));
     assertThat(config.listPrefixes()).containsExactly("cost/", "rate/");
