@@ -27,6 +27,9 @@ public final class RepairPolicy<R extends Repair> {
   /** Greater depths have the same rank. */
   public static final int MAX_DEPTH = (1 << 10) - 1;
 
+  /** A storm's share grows by this factor while other repairs wait for its facts. */
+  private static final int REQUESTED_WEIGHT_FACTOR = 3;
+
   private enum ClassGroup {
     AWAITED(28),
     CHANGE(4),
@@ -44,7 +47,6 @@ public final class RepairPolicy<R extends Repair> {
   private enum TrafficClass {
     AWAITED(ClassGroup.AWAITED, 1),
     SMALL_CHANGE(ClassGroup.CHANGE, 4),
-    INPUT(ClassGroup.CHANGE, 2),
     STORM(ClassGroup.CHANGE, 1),
     CHURN(ClassGroup.CHURN, 1),
     POPULAR_CHURN(ClassGroup.POPULAR_CHURN, 1),
@@ -138,15 +140,13 @@ public final class RepairPolicy<R extends Repair> {
     } else if (properties.isRetry()) {
       addToClass(TrafficClass.RETRY, repair, properties, 0);
     } else if (!properties.isChurning()) {
-      if (properties.isRequested()) {
+      TrafficClass trafficClass =
+          properties.isInStorm() ? TrafficClass.STORM : TrafficClass.SMALL_CHANGE;
+      if (properties.isRequested() && !properties.hasReceivedInputs()) {
         // Each level of every shard waits for the previous level of the slowest shard.
-        long rank = readRank << 1 | (properties.hasReceivedInputs() ? 0 : 1);
-        addToFlow(TrafficClass.INPUT, repair, properties, rank);
-      }
-      if (!properties.isInStorm()) {
-        addToClass(TrafficClass.SMALL_CHANGE, repair, properties, readRank);
-      } else if (!properties.isRequested()) {
-        addToClass(TrafficClass.STORM, repair, properties, readRank);
+        addToFlow(trafficClass, repair, properties, Long.MIN_VALUE + 1 + depth);
+      } else {
+        addToClass(trafficClass, repair, properties, readRank);
       }
     } else {
       boolean isPopular = properties.getReadLevel() >= POPULAR_READ_LEVEL;
@@ -250,7 +250,9 @@ public final class RepairPolicy<R extends Repair> {
     R repair = flow.repairs.getFirstBucket().remove();
     flow.parent.flows.chargeFirst(slotNanos / repair.getFlowWeight());
     TrafficClass trafficClass = flow.parent.trafficClass;
-    flow.parent.parent.classes.chargeFirst(slotNanos / trafficClass.weight);
+    boolean isRequested = trafficClass == TrafficClass.STORM && repair.isRequested();
+    int weight = trafficClass.weight * (isRequested ? REQUESTED_WEIGHT_FACTOR : 1);
+    flow.parent.parent.classes.chargeFirst(slotNanos / weight);
     groups.chargeFirst(slotNanos / trafficClass.group.weight);
   }
 

@@ -140,22 +140,32 @@ class RepairPolicyTest {
   }
 
   @Test
-  void requestedFactsOvertakeOlderStormsInOrderOfDepth() {
-    IntStream.range(1, 10).forEach(id -> addRepairs(100, id, _ -> {}));
-    for (int depth : List.of(2, 1)) {
-      addRepairs(
-          100,
-          0,
-          repair -> {
-            repair.isRequested = true;
-            repair.isExpedited = true;
-            repair.depth = depth;
-          });
-    }
-    assertThat(startRepairs(150))
-        .filteredOn(repair -> repair.isRequested)
-        .hasSize(100)
-        .allMatch(repair -> repair.depth == 1);
+  void requestedFactsComeFirstInTheirStormInOrderOfDepth() {
+    addRepairs(100, 0, repair -> repair.readLevel = Repair.MAX_READ_LEVEL);
+    List.of(2, 1).forEach(depth -> addRequestedRepairs(100, depth));
+
+    assertThat(startRepairs(100)).allMatch(repair -> repair.isRequested && repair.depth == 1);
+    assertThat(startRepairs(100)).allMatch(repair -> repair.isRequested && repair.depth == 2);
+  }
+
+  @Test
+  void requestedFactsGetThreeSeventhsBesideAnyNumberOfSmallChanges() {
+    IntStream.range(1, 2_000).forEach(id -> addRepair(id, repair -> repair.isInStorm = false));
+    addRequestedRepairs(1_000, 1);
+
+    assertThat(startRepairs(700).stream().filter(repair -> repair.isRequested).count())
+        .isBetween(299L, 301L);
+  }
+
+  private void addRequestedRepairs(int repairCount, int depth) {
+    addRepairs(
+        repairCount,
+        0,
+        repair -> {
+          repair.isRequested = true;
+          repair.isExpedited = true;
+          repair.depth = depth;
+        });
   }
 
   @Test
