@@ -74,7 +74,8 @@ public final class FairQueue<T> {
 
   /** Returns the item that {@link #removeItem} would return. The queue must not be empty. */
   public T peekItem() {
-    while (ring.element().credit <= 0) {
+    // Credit never becomes negative, since a flow that becomes empty would lose its debt.
+    while (ring.element().credit < costFunction.applyAsLong(ring.element().items.element())) {
       Flow<T> flow = ring.remove();
       flow.credit += quantum;
       ring.add(flow);
