@@ -14,6 +14,6 @@ Always running the function first is simpler, but a guarded import would then co
 
 The first fix queued a guarded fact at each change. A tester (a model) found that a feed then ran 5,000 guarded readers without end, and that each of its writes was held for 1 s.
 
-**Cost.** Under a guard, a fact whose other inputs have changed runs once at each recheck. Beside a feed, a switch to unguarded evidence can take a minute.
+**Cost.** Under a guard, a fact whose other inputs have changed runs once at each recheck. Two later fixes cover [a switch beside a feed](feed-delays-guarded-fact.md) and [readers that run before they wait](blocked-readers-hold-writes.md).
 
 **Tests.** `GuardTest.guardBlocksOnlyTheFactsThatReadItsPrefix`, `feedDoesNotRunGuardedFactsAgain` and `writesAreNotHeldForTheReadersOfAGuardedFact`.

@@ -48,6 +48,9 @@ final class Attempt {
   /** The worker that last failed the run or lost the lease. */
   @Nullable Offer failedOffer;
 
+  /** The worker that the next retry probes, whatever its health. */
+  @Nullable Offer untriedOffer;
+
   /** Set while the task's cycle probes return. */
   @Nullable String cycleFailure;
 

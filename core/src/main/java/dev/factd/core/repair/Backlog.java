@@ -180,7 +180,7 @@ final class Backlog {
     if (list == null) {
       Rank rank = key.rank();
       if (listsByHead.size() >= Math.max(MIN_LIST_LIMIT, windowSize.getAsLong() / TASKS_PER_LIST)) {
-        rank = Rank.createCoarse(rank.cause(), rank.isExpedited(), rank.isRetry());
+        rank = rank.toCoarse(rank.isExpedited(), rank.isRetry());
       }
       list =
           listsByKey.computeIfAbsent(
@@ -206,7 +206,7 @@ final class Backlog {
     RowList.Key key = list.key;
     causes.addTaskCount(key.rank().cause(), delta);
     if (key.state() == State.READY) {
-      causes.addActiveCount(key.rank().cause(), delta);
+      causes.addActiveCount(key.rank().cause(), delta, key.rank().wasBlocked());
     }
     parkedCount += key.state() == State.PARKED ? delta : 0;
     list.rowCount += delta;
@@ -248,7 +248,7 @@ final class Backlog {
   private void queueList(RowList list) {
     closeList(list);
     list.key = new RowList.Key(State.READY, list.key.function(), list.key.rank(), 0);
-    causes.addActiveCount(list.key.rank().cause(), list.rowCount);
+    causes.addActiveCount(list.key.rank().cause(), list.rowCount, list.key.rank().wasBlocked());
     queue.addList(list);
   }
 }

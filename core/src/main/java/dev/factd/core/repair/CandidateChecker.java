@@ -147,6 +147,10 @@ final class CandidateChecker {
     tasks.dropStaleAttempt(task);
     causes.recordChange(changedHash, task.cause);
     waits.recordChange(task);
+    // The running function may yet request a guarded record.
+    if (task.state == Task.State.GUARDED || task.state == Task.State.LEASED) {
+      tasks.recordKeyChange(changedHash, factHash);
+    }
     // Writes to the task's own cause are held instead.
     if (changedHash != task.cause.keyHash) {
       leases.preemptIfSuperseded(task);

@@ -44,9 +44,11 @@ final class Cause {
   /** The highest taskCount since it was last 0. */
   int peakTaskCount;
 
-  // Invariant: activeCount <= taskCount.
+  // Invariant: blockedCount <= activeCount <= taskCount.
   int taskCount;
   int activeCount;
+  // See Task.wasBlocked.
+  int blockedCount;
   private long deadlineNanos;
   private boolean hasDeadline;
 
@@ -55,6 +57,11 @@ final class Cause {
     this.version = version;
     this.changedNanos = now;
     this.expiryNanos = now + CHURN_INTERVAL_NANOS;
+  }
+
+  /** Whether a repair is making progress, and can be expected to commit. */
+  boolean needsHold() {
+    return activeCount > blockedCount;
   }
 
   boolean isStorm() {

@@ -1,6 +1,7 @@
 package dev.factd.core.repair;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.log.LeaderTerm;
 import dev.factd.core.repair.index.StaleFinder;
@@ -176,6 +177,12 @@ final class CauseTable {
     return usedCauseCount;
   }
 
+  /** See {@link Task#wasBlocked}. */
+  void addActiveCount(Cause cause, int delta, boolean wasBlocked) {
+    addActiveCount(cause, delta);
+    cause.blockedCount += wasBlocked ? delta : 0;
+  }
+
   void addActiveCount(Cause cause, int delta) {
     if (cause.activeCount == 0 && isKey(cause.keyHash)) {
       activeCauses.addFirst(cause);
@@ -286,7 +293,8 @@ final class CauseTable {
       removeLinks(cause, linked -> linked.activeCount == 0);
       if (cause.activeCount == 0 && cause.linkedCauses.isEmpty()) {
         iterator.remove();
-      } else if (cause.isChurning || now - cause.changedNanos >= MIN_REPORTED_NANOS) {
+      } else if ((cause.isChurning || now - cause.changedNanos >= MIN_REPORTED_NANOS)
+          && (cause.needsHold() || Iterables.any(cause.linkedCauses, Cause::needsHold))) {
         report.addRunningKeyHashes(cause.keyHash);
       }
     }

@@ -235,8 +235,12 @@ final class InputWaits {
     }
     task.needsWaitRecheck = !isConfirmed || task.hasRecheckTimer || changedBatches.contains(task);
     if (blocker != null) {
+      if (blocker.isBlocked()) {
+        tasks.setWasBlocked(task, isConfirmed && blocker.getFailure() == null);
+      }
       tasks.setActive(task, !(blocker.isBlocked() && isConfirmed) && task.getFailure() == null);
     } else if (wait.areAllDelivered()) {
+      tasks.setWasBlocked(task, false);
       task.hasReceivedInputs = !task.isWaitPartial;
       task.waitCount -=
           (byte) (task.isWaitPartial && task.getOrCreateHistory().hasFewerMissingInputs ? 1 : 0);

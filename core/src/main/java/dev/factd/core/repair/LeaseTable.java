@@ -38,6 +38,9 @@ final class LeaseTable {
   private static final int MIN_FUNCTION_SHARE_DIVISOR = 16;
   // An entry of endedLeases takes about a quarter of this.
   private static final int CACHE_BYTES_PER_ENDED_LEASE = 128;
+  // The retries of such a fact are seconds apart, so it tries all workers without a recent lease.
+  private static final int MIN_PROBING_BACKOFF_COUNT = 8;
+
   private static final int MAX_SMALL_CHANGE_SIZE = 16;
   // The rejection of a faster function's result comes about as soon as a new lease could start.
   private static final long MIN_PREEMPTED_COMPUTE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -157,6 +160,9 @@ final class LeaseTable {
     // The result reads it again, with the other records of its batch.
     task.record = null;
     task.leaseCounter = lease.counter;
+    if (task.attempt != null) {
+      task.attempt.untriedOffer = null;
+    }
     task.waitCount = 0;
     tasks.setState(task, Task.State.LEASED);
   }
@@ -281,12 +287,15 @@ final class LeaseTable {
     // A limit or a setting of the nodes says nothing about the worker.
     if (cause != Outcome.OUTCOME_LIMIT_EXCEEDED && cause != Outcome.OUTCOME_DEFINITION_REFUSED) {
       lease.offer.recordFailure();
+      if (attempt.backoffCount >= MIN_PROBING_BACKOFF_COUNT) {
+        attempt.untriedOffer = task.function.takeUntriedOffer(term.loop().getNanoTime());
+      }
     }
     tasks.recordFailedRun(task, attempt, message, areInputsOmitted);
     if (!task.function.shouldTryNextWorker(attempt.count)) {
       attempt.backoffCount++;
     }
-    tasks.backOff(task, Math.max(1, attempt.backoffCount));
+    tasks.backOff(task, attempt.untriedOffer != null ? 1 : Math.max(1, attempt.backoffCount));
   }
 
   /** Ends the task of a fact whose definition has changed, and its lease if it has one. */

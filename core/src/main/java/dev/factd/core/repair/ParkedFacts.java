@@ -68,8 +68,7 @@ final class ParkedFacts {
 
   private void queueParkedRow(int row) {
     recordUnblocking(row);
-    backlog.queueRow(
-        row, RowList.Rank.createCoarse(backlog.getKey(row).rank().cause(), true, false));
+    backlog.queueRow(row, backlog.getKey(row).rank().toCoarse(true, false));
     tasks.publishStatus(rows.getHash(row));
   }
 

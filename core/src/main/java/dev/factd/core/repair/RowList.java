@@ -16,7 +16,7 @@ final class RowList {
     PARKED
   }
 
-  /** What the policy needs to rank a fact. See {@link Repair}. */
+  /** What the policy needs to rank a fact. See {@link Repair} and {@link Task#wasBlocked}. */
   record Rank(
       Cause cause,
       int depth,
@@ -25,21 +25,31 @@ final class RowList {
       boolean isRetry,
       boolean isChurning,
       long staleRevision,
-      byte inputHashBucket) {
+      byte inputHashBucket,
+      boolean wasBlocked) {
     /** Returns a rank that ignores the fact's depth, reads and inputs. */
-    static Rank createCoarse(Cause cause, boolean isExpedited, boolean isRetry) {
-      return new Rank(cause, 0, 0, isExpedited, isRetry, cause.isChurning, 0, (byte) 0);
+    Rank toCoarse(boolean isExpedited, boolean isRetry) {
+      return new Rank(cause, 0, 0, isExpedited, isRetry, cause.isChurning, 0, (byte) 0, wasBlocked);
     }
 
     /** Returns the rank of a fact that another repair waits for. */
     Rank toRequested() {
       boolean isChurning = cause.isChurning;
-      return new Rank(cause, isChurning ? 0 : depth, 0, true, isRetry, isChurning, 0, (byte) 0);
+      return new Rank(
+          cause, isChurning ? 0 : depth, 0, true, isRetry, isChurning, 0, (byte) 0, wasBlocked);
     }
 
     Rank withReadLevel(int level) {
       return new Rank(
-          cause, depth, level, isExpedited, isRetry, isChurning, staleRevision, inputHashBucket);
+          cause,
+          depth,
+          level,
+          isExpedited,
+          isRetry,
+          isChurning,
+          staleRevision,
+          inputHashBucket,
+          wasBlocked);
     }
   }
 

@@ -134,6 +134,12 @@ final class Scheduler {
   }
 
   private @Nullable Offer findOffer(Task task, long now) {
+    Offer untried = task.attempt == null ? null : task.attempt.untriedOffer;
+    if (untried != null
+        && task.function.findOfferIndex(untried) >= 0
+        && workers.hasExtraCapacity(untried)) {
+      return untried;
+    }
     Offer offer = workers.findOffer(task.function, now);
     Offer failed = task.attempt == null ? null : task.attempt.failedOffer;
     // A lookup should not wait for capacity, and a worker that fails at once is often the only one

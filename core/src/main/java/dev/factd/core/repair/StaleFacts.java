@@ -60,12 +60,23 @@ final class StaleFacts {
     this.parkedFacts = parkedFacts;
     tasks
         .getGuardRecheck()
-        .setListener(
+        .setListeners(
             () -> {
               tasks.queueGuardedTasks();
               backlog.queueGuardedLists();
             },
+            this::queueGuardedFact,
             this::getCount);
+  }
+
+  private void queueGuardedFact(long factHash) {
+    Task task = tasks.get(factHash);
+    if (task != null && task.state == Task.State.GUARDED) {
+      tasks.enqueue(task, false);
+    } else if (hasGuardedRow(factHash)) {
+      int row = backlog.findRow(factHash);
+      backlog.queueRow(row, backlog.getKey(row).rank());
+    }
   }
 
   int getCount() {
@@ -90,7 +101,6 @@ final class StaleFacts {
     for (Task task : tasks.getAll()) {
       if (task.isQueued() && functions.isReplaced(task.function)) {
         updateFunction(task.hash);
-        tasks.enqueue(task, task.isExpedited);
       }
     }
   }
@@ -178,6 +188,7 @@ final class StaleFacts {
     checkFact(record, changedKeyHint);
     if (hasGuardedRow(record.getHash())) {
       tasks.recordGuardedChange();
+      tasks.recordKeyChange(changedKeyHint, record.getHash());
     }
     int row = backlog.getParkedCount() == 0 ? NO_ROW : parkedFacts.findParkedRow(record.getHash());
     if (row == NO_ROW) {
@@ -208,7 +219,12 @@ final class StaleFacts {
     if (task != null && task.state != Task.State.LEASED) {
       FunctionState required = functions.selectFunction(task.function, factHash);
       if (!required.equals(task.function)) {
+        boolean wasQueued = task.isQueued();
         tasks.setFunction(task, required);
+        if (wasQueued) {
+          // Its entry may be behind a task that needs the busy workers of the other version.
+          tasks.enqueue(task, task.isExpedited);
+        }
       }
     } else if (row != NO_ROW) {
       FunctionState required = functions.selectFunction(backlog.getKey(row).function(), factHash);
@@ -220,7 +236,8 @@ final class StaleFacts {
 
   private void queueRow(int row, RecordView record, long changedKeyHint, int clearedFlags) {
     backlog.setFlags(row, rows.getFlags(row) & ~clearedFlags);
-    backlog.queueRow(row, createRank(record, findCause(record, changedKeyHint), false));
+    boolean wasBlocked = backlog.getKey(row).rank().wasBlocked();
+    backlog.queueRow(row, createRank(record, findCause(record, changedKeyHint), false, wasBlocked));
     tasks.publishStatus(record.getHash());
   }
 
@@ -266,7 +283,7 @@ final class StaleFacts {
       loader.addTask(task, record, flags);
       tasks.enqueue(task, false);
     } else {
-      Rank rank = createRank(record, cause, (flags & StatusRows.FAILED) != 0);
+      Rank rank = createRank(record, cause, (flags & StatusRows.FAILED) != 0, false);
       backlog.addRow(record.getHash(), now, flags, new RowList.Key(State.READY, function, rank, 0));
     }
   }
@@ -287,7 +304,7 @@ final class StaleFacts {
         isSharedCause ? changedKeyHint : record.findCause(changedKeyHint, term.evidence()));
   }
 
-  private Rank createRank(RecordView record, Cause cause, boolean isRetry) {
+  private Rank createRank(RecordView record, Cause cause, boolean isRetry, boolean wasBlocked) {
     return new Rank(
         cause,
         Math.min(record.getDepth(), RepairPolicy.MAX_DEPTH),
@@ -296,7 +313,8 @@ final class StaleFacts {
         isRetry,
         cause.isChurning,
         cause.version,
-        cause.isChurning ? Task.computeInputHashBucket(record, true) : 0);
+        cause.isChurning ? Task.computeInputHashBucket(record, true) : 0,
+        wasBlocked);
   }
 
   /** Call after {@link #checkFact}. */

@@ -156,6 +156,7 @@ final class StarvedTasks {
   /** The task's result was rejected, because {@code changedHash} had changed. */
   void recordSupersededRun(Task task, long changedHash) {
     task.getOrCreateHistory().preemptionCount = 0;
+    tasks.setWasBlocked(task, false);
     causes.recordChange(changedHash, task.cause);
     recordMiss(task);
   }
@@ -167,7 +168,7 @@ final class StarvedTasks {
   }
 
   private void countMiss(Task task, long startNanos) {
-    if (tasks.isStalled(task)) {
+    if (task.wasBlocked || tasks.isStalled(task)) {
       clearMisses(task);
       return;
     }

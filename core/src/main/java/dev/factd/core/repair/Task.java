@@ -69,6 +69,12 @@ final class Task implements Repair {
   /** Whether the task is making progress, or waits for one that is. */
   boolean isActive;
 
+  /**
+   * A guard or a blocked input has stopped the task, and it has not had its inputs since. Its next
+   * run will probably not commit either, so no write is held for it.
+   */
+  boolean wasBlocked;
+
   @Nullable Attempt attempt;
 
   /** Whether the task is among the idle or the waiting ones. */

@@ -98,6 +98,7 @@ final class TaskLoader {
     task.readLevel = (byte) key.rank().readLevel();
     task.isExpedited = key.rank().isExpedited();
     task.isRequested = task.isExpedited;
+    task.wasBlocked = key.rank().wasBlocked();
     addTask(task, record, rows.getFlags(row));
     rows.restoreCounters(row, task);
     backlog.removeRow(row);

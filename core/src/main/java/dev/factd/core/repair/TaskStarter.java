@@ -287,6 +287,8 @@ final class TaskStarter {
         return false;
       }
       areValuesUnchanged = false;
+    } else if (missingInputs.isEmpty()) {
+      tasks.setWasBlocked(task, false);
     }
     if (task.hasReceivedInputs && !missingInputs.isEmpty()) {
       starvedTasks.recordMiss(task);

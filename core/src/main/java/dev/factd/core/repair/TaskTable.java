@@ -121,7 +121,7 @@ final class TaskTable {
     watermark.countUnmarkedFact(task.createdNanos, task.isMarked ? 0 : 1);
     task.function.addStaleCount(1);
     causes.addTaskCount(task.cause, 1);
-    causes.addActiveCount(task.cause, 1);
+    causes.addActiveCount(task.cause, 1, task.wasBlocked);
     task.isActive = true;
     task.isAwaited = isAwaited(task.hash);
   }
@@ -230,6 +230,9 @@ final class TaskTable {
       // Every fact of the shard may have failed or lack a worker, and a record has the whole value.
       task.record = null;
     }
+    if (next == Task.State.GUARDED) {
+      setWasBlocked(task, true);
+    }
     if (next != Task.State.WAITING) {
       setActive(
           task,
@@ -237,10 +240,19 @@ final class TaskTable {
     }
   }
 
+  void setWasBlocked(Task task, boolean wasBlocked) {
+    if (task.wasBlocked != wasBlocked) {
+      task.wasBlocked = wasBlocked;
+      if (task.isActive) {
+        task.cause.blockedCount += wasBlocked ? 1 : -1;
+      }
+    }
+  }
+
   void setActive(Task task, boolean isActive) {
     if (task.isActive != isActive) {
       task.isActive = isActive;
-      causes.addActiveCount(task.cause, isActive ? 1 : -1);
+      causes.addActiveCount(task.cause, isActive ? 1 : -1, task.wasBlocked);
       // No hold helps a task that has failed, or lacks a worker or an input.
       if (!isActive && task.history != null && task.history.missCount > 0) {
         task.history.clearMisses();
@@ -297,6 +309,13 @@ final class TaskTable {
   /** The closure of a guarded fact has changed, so it may no longer read the guarded record. */
   void recordGuardedChange() {
     guardRecheck.recordChange(term.loop().getNanoTime());
+  }
+
+  /** See {@link GuardRecheck#recordKeyChange}. */
+  void recordKeyChange(long keyHash, long factHash) {
+    if (term.evidence().getSystemRecords().hasGuard()) {
+      guardRecheck.recordKeyChange(keyHash, factHash, term.loop().getNanoTime());
+    }
   }
 
   GuardRecheck getGuardRecheck() {

@@ -214,7 +214,8 @@ final class TaskWindow {
             task.isRetry(),
             false,
             0,
-            (byte) 0);
+            (byte) 0,
+            task.wasBlocked);
     long roundedNanos = Math.ceilDiv(dueNanos, BACKOFF_RESOLUTION_NANOS) * BACKOFF_RESOLUTION_NANOS;
     // A logged attempt has given the record a stale mark.
     boolean isMarked = task.isMarked || (flags & StatusRows.HAS_ATTEMPT) != 0;

@@ -21,6 +21,9 @@ final class EntryRows {
   /** The rows of a larger entry have left the cache before their publication. */
   private static final int MAX_CACHED_ROW_COUNT = 2048;
 
+  /** From this level on, a redefinition records a delete of its own revision too. */
+  private static final int OWN_DELETE_FEATURE_LEVEL = 1;
+
   /** Applies the staged change {@code index} to the row of its key. */
   interface StagedChangeApplier {
     void applyChange(int index, PendingRow pending);
@@ -35,6 +38,7 @@ final class EntryRows {
   private final EvidenceTable table;
   private final long revision;
   private final int formatVersion;
+  private final int featureLevel;
   private final long wallClockMillis;
   private final Long2ObjectOpenHashMap<PendingRow> rowsByHash;
   private final ArrayList<PendingRow> rows;
@@ -44,9 +48,11 @@ final class EntryRows {
   private final LongList stagedWrittenHashes = new LongArrayList();
   private final BitSet stagedOverwrittenIndexes = new BitSet();
 
-  EntryRows(EvidenceTable table, long revision, RootEntry entry, int expectedCount) {
+  EntryRows(
+      EvidenceTable table, long revision, RootEntry entry, int featureLevel, int expectedCount) {
     this.table = table;
     this.revision = revision;
+    this.featureLevel = featureLevel;
     formatVersion = entry.getFormatVersion();
     wallClockMillis = entry.getWallClockMs();
     rowsByHash = new Long2ObjectOpenHashMap<>(expectedCount);
@@ -203,13 +209,16 @@ final class EntryRows {
         put.key(), version, valueVersion, false, put.value(), revision, 0, deadline);
   }
 
-  /** Returns the fact's last published delete, which its shard may not have seen yet, or 0. */
+  /** Returns the fact's last delete, which its shard may not have seen yet, or 0. */
   private long findDeletedRevision(PendingRow pending) {
-    RootRecord published = formatVersion < 3 ? null : pending.getPublishedRow();
-    if (published == null) {
+    RootRecord previous =
+        featureLevel >= OWN_DELETE_FEATURE_LEVEL
+            ? pending.getLatestRow()
+            : pending.getPublishedRow();
+    if (previous == null || formatVersion < 3) {
       return 0;
     }
-    return published.isDeleted() ? published.valueVersion() : published.deletedRevision();
+    return previous.isDeleted() ? previous.valueVersion() : previous.deletedRevision();
   }
 
   /** Call after {@link #publishRows}. */

@@ -125,7 +125,7 @@ final class RootState {
   private EntryRows startRevision(long revision, RootEntry entry, int expectedRowCount) {
     termHistory = termHistory.withRevision(revision, entry.getTermId());
     table.setClockMillis(entry.getClockMs());
-    return new EntryRows(table, revision, entry, expectedRowCount);
+    return new EntryRows(table, revision, entry, layout.getFeatureLevel(), expectedRowCount);
   }
 
   /** A node that skipped a change would answer VALID for the facts that the change makes stale. */

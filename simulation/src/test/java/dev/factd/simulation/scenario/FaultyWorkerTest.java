@@ -11,13 +11,13 @@ import dev.factd.simulation.client.Job;
 import dev.factd.simulation.client.Worker;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
-import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A function or a worker that throws, blocks, is slow or crashes costs a bounded share of the
@@ -89,26 +89,37 @@ class FaultyWorkerTest {
     }
   }
 
-  /** The working worker counts as unhealthy, so each broken one first gets three retries. */
-  @Test
-  @ExpectedToFail(
-      value = "Retries prefer broken workers that have failed fewer than three times",
-      withExceptions = OpenBugException.class)
-  void factWithALongBackoffReachesTheOnlyWorkingWorkerWithin90Seconds() {
+  /** The working worker counts as unhealthy, and the broken ones do not. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 30})
+  void factWithALongBackoffReachesTheOnlyWorkingWorkerWithin90Seconds(int brokenCount) {
     try (TestCluster context = new TestCluster(1)) {
       Worker working = context.startWorker();
       working.setBroken(true);
       context.defineQuote();
       context.runFor(60_000);
 
-      IntStream.range(0, 2).forEach(_ -> context.startWorker().setBroken(true));
+      IntStream.range(0, brokenCount).forEach(_ -> context.startWorker().setBroken(true));
       working.setBroken(false);
       context.runFor(90_000);
-      int noticeCount = context.collectNotices("quote").size();
 
-      context.runFor(180_000);
       assertThat(context.collectNotices("quote")).hasSize(1);
-      OpenBugException.assertBugIsFixed(() -> assertThat(noticeCount).isEqualTo(1));
+    }
+  }
+
+  @Test
+  void failedFactsProbeEachWorkerAtMostOnceIn30Seconds() {
+    try (TestCluster context = new TestCluster(1)) {
+      IntStream.range(0, 12).forEach(_ -> context.startWorker().setBroken(true));
+      defineFacts(context, FUNCTION, 4, 1);
+      context.runFor(120_000);
+      int leaseCount = context.cluster.getHistory().getLeasedKeys().size();
+
+      context.runFor(300_000);
+
+      // The retries of a fact are at least 15 s apart.
+      assertThat(context.cluster.getHistory().getLeasedKeys().size() - leaseCount)
+          .isLessThanOrEqualTo(12 * 10 + 4 * 20);
     }
   }
 

@@ -24,6 +24,7 @@ import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -180,6 +181,88 @@ class GuardTest {
       assertThat(context.explainFact("quote").getRepairState())
           .isEqualTo(REPAIR_STATE_INPUT_GUARDED);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void switchEndsABlockBesideAFeed(boolean isStatusRow) {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence(GUARD_KEY, 1);
+      context.putEvidence("switch", 0);
+      Program.Step branch =
+          new Program.Branch(
+              Key.ofEvidence("switch"), Key.ofEvidence("cost/1"), Key.ofEvidence("fallback"));
+      List<Program.Step> steps = List.of(new Program.Read(Key.ofEvidence("rate")), branch);
+      context.defineFact("switched", new Program(TestCluster.FUNCTION, steps, 1_000, 1_000));
+      context.defineFact("quote", Key.ofEvidence("rate"), Key.ofEvidence("cost/1"));
+      context.startWorker();
+      context.runFor(isStatusRow ? 5_000 : 300);
+
+      context.putEvidence("switch", 1);
+      runFeed(context, 2_500, 100);
+
+      assertThat(context.cluster.getHistory().getNotices("switched")).isNotEmpty();
+      assertThat(context.cluster.getHistory().getLeasedKeys()).containsOnlyOnce("quote");
+    }
+  }
+
+  @Test
+  void feedThatEndsABlockIsNoticedWithinSeconds() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence(GUARD_KEY, 1);
+      context.putEvidence("rate", 0);
+      Program.Step branch =
+          new Program.Branch(
+              Key.ofEvidence("rate"), Key.ofEvidence("cost/1"), Key.ofEvidence("fallback"));
+      context.defineFact(
+          "switched", new Program(TestCluster.FUNCTION, List.of(branch), 1_000, 1_000));
+      context.startWorker();
+      context.runFor(2_000);
+
+      runFeed(context, 7_000, 100);
+
+      assertThat(context.cluster.getHistory().getNotices("switched")).isNotEmpty();
+    }
+  }
+
+  /** A run takes longer than the interval of the writes, so only a hold lets it commit. */
+  @ParameterizedTest
+  @CsvSource({"1, 200", "1, 5000", "100, 5000"})
+  void writesAreHeldOnlyAfterTheInputOfTheirReadersIsUnblocked(int readerCount, int idleMillis) {
+    try (TestCluster context = new TestCluster(1)) {
+      context.putEvidence(GUARD_KEY, 1);
+      context.defineFact("landed", Key.ofEvidence("cost/1"));
+      context.defineFact("total", Key.ofFact("quote/0"));
+      for (int index = 0; index < readerCount; index++) {
+        context.defineFact(
+            "quote/" + index,
+            TestCluster.createProgram(1_000, 80, Key.ofEvidence("rate"), Key.ofFact("landed")));
+      }
+      context.startWorker();
+      context.runFor(400 + idleMillis);
+
+      assertThat(runFeed(context, 8_000, 20)).isZero();
+
+      endGuard(context);
+      assertThat(runFeed(context, 5_000, 20)).isPositive();
+      assertThat(context.cluster.getHistory().getNotices("total")).isNotEmpty();
+      assertThat(context.cluster.getHistory().getNotices("quote/" + (readerCount - 1)))
+          .isNotEmpty();
+    }
+  }
+
+  /** Writes odd rates, and returns the longest hold. */
+  private static int runFeed(TestCluster context, int durationMillis, int intervalMillis) {
+    long endNanos = context.scheduler.getTimeNanos() + durationMillis * 1_000_000L;
+    int maxHeldMillis = 0;
+    for (int value = 1; context.scheduler.getTimeNanos() < endNanos; value += 2) {
+      WriteRequest.Builder put = context.createWrite(Writer.createPut("rate", value)).toBuilder();
+      int heldMillis =
+          context.waitFor(context.getApi(0).write(put.clearMaxHoldMs().build())).getHeldMs();
+      maxHeldMillis = Math.max(maxHeldMillis, heldMillis);
+      context.runFor(intervalMillis);
+    }
+    return maxHeldMillis;
   }
 
   private static void assertNoWriteOfTheRateIsHeld(TestCluster context) {

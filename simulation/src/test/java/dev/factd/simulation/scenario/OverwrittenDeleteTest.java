@@ -1,16 +1,13 @@
 package dev.factd.simulation.scenario;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fact is deleted, and then defined again by a redefinition. */
 class OverwrittenDeleteTest {
@@ -20,16 +17,11 @@ class OverwrittenDeleteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the shard sees only the last change of a key in each revision",
-      withExceptions = OpenBugException.class)
   void deleteInTheRevisionOfARedefinitionHasANotice() {
-    List<Notice> notices = collectNotices(true);
-
-    assertBugIsFixed(() -> assertThat(notices).anyMatch(Notice::getIsDeleted));
+    assertThat(collectNotices(true)).map(Notice::getIsDeleted).containsExactly(false, true, false);
   }
 
-  /** Runs no oracle, which would report the missing notice first. */
+  /** Runs no oracle, which models only one change of a fact in each revision. */
   private static List<Notice> collectNotices(boolean isAtomic) {
     TestCluster context = new TestCluster(1);
     context.defineQuote();

@@ -41,6 +41,7 @@ import dev.factd.protocol.WorkerInfo;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -357,6 +358,30 @@ class RolloutTest {
       context.runFor(5_000);
 
       assertThat(getFunction(context).getStaleCount()).isZero();
+    }
+  }
+
+  @Test
+  void movedNewFactsDoNotWaitBehindThoseThatNeedTheOldWorker() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.electLeader(TestCluster.SHARD_GROUP, 0);
+      new ManualWorker(context, 0).stopGrants();
+      startWorker(context, 2);
+      context.runFor(500);
+      List<String> unmovedKeys = new ArrayList<>(listKeysBelowBucket(48));
+      unmovedKeys.removeAll(listKeysBelowBucket(32));
+      // Few enough that all have tasks. Status rows have no position in the old queue.
+      unmovedKeys.forEach(key -> context.defineFact(key, RATE));
+      listKeysBelowBucket(32).forEach(key -> context.defineFact(key, RATE));
+      context.runFor(500);
+
+      // Beside a backlog, one bucket moves each second.
+      startRollout(context, 2, 3.125);
+      context.runFor(60_000);
+
+      assertThat(getRollout(context).getState()).isEqualTo(ROLLOUT_STATE_AT_TARGET);
+      assertThat(listLeasedKeys(context, 0))
+          .containsExactlyInAnyOrderElementsOf(listKeysBelowBucket(32));
     }
   }
 

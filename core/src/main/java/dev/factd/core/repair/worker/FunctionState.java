@@ -23,6 +23,10 @@ public final class FunctionState {
 
   private static final int MAX_FAILED_COUNT_TO_TRY_ALL = 16;
 
+  // Failed facts probe a worker this rarely, and take at most 1/300 of a slot's time for it.
+  private static final long MIN_TRIAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final int MIN_RUN_TIMES_PER_TRIAL = 300;
+
   private final String name;
   private final long hash;
   private final int version;
@@ -130,6 +134,22 @@ public final class FunctionState {
   public boolean shouldTryNextWorker(int attemptCount) {
     return attemptCount < offers.size()
         && (failedCount <= MAX_FAILED_COUNT_TO_TRY_ALL || hasHealthyOffer());
+  }
+
+  /**
+   * Returns an offer whose health is unknown because it has had no recent lease, or null. The
+   * caller's failed fact should run there next, and no other is given that offer.
+   */
+  public @Nullable Offer takeUntriedOffer(long now) {
+    long sinceNanos =
+        now - Math.max(MIN_TRIAL_INTERVAL_NANOS, MIN_RUN_TIMES_PER_TRIAL * meanComputeNanos);
+    for (Offer offer : offers) {
+      if (!offer.hasTrialSince(sinceNanos) && offer.getWorker().acceptsLease()) {
+        offer.recordTrial(now);
+        return offer;
+      }
+    }
+    return null;
   }
 
   /** Functions with the same id run on the same workers, and so compete for the same slots. */

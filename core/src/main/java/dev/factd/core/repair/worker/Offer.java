@@ -19,6 +19,9 @@ public final class Offer {
   private int consecutiveFailureCount;
   private boolean isEjected;
   private long probeNanos;
+  // The last lease, or the last selection for a failed fact's probe.
+  private long trialNanos;
+  private boolean hasTrial;
 
   Offer(WorkerLink worker, FunctionState function, int index) {
     this.worker = worker;
@@ -55,6 +58,15 @@ public final class Offer {
 
   void postponeProbe(long now) {
     probeNanos = now + PROBE_INTERVAL_NANOS;
+  }
+
+  void recordTrial(long now) {
+    hasTrial = true;
+    trialNanos = now;
+  }
+
+  boolean hasTrialSince(long nanos) {
+    return hasTrial && trialNanos - nanos > 0;
   }
 
   public void recordFailure() {

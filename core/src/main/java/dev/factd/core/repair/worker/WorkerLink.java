@@ -101,7 +101,7 @@ public final class WorkerLink {
             validationNanos);
   }
 
-  private boolean acceptsLease() {
+  boolean acceptsLease() {
     return isAdmitted
         && !isSuspended
         && leasedBytes < MAX_LEASED_BYTES

@@ -200,8 +200,7 @@ public final class WorkerPool {
       Offer offer = offers.get((startIndex + count) % offers.size());
       if (!offer.equals(failed)
           && (ignoresEjection || offer.isUsable(now))
-          && offer.getWorker().hasCapacity(shardCount.getAsInt(), 2)
-          && offer.getSession().sink.hasCapacity()) {
+          && hasExtraCapacity(offer)) {
         if (offer.isHealthy()) {
           return offer;
         }
@@ -211,12 +210,19 @@ public final class WorkerPool {
     return unhealthy;
   }
 
+  /** Whether {@code offer} can take a lease that may double its window. */
+  public boolean hasExtraCapacity(Offer offer) {
+    return offer.getWorker().hasCapacity(shardCount.getAsInt(), 2)
+        && offer.getSession().sink.hasCapacity();
+  }
+
   /** Adds a lease to the next {@link #sendLeases}, and returns the slots that it takes. */
   public double addLease(Offer offer, ByteWriter lease, boolean isUrgent, long now) {
     WorkerLink link = offer.getWorker();
     boolean isBatchFull = batches.addLease(link, lease, isUrgent);
     link.leaseCount++;
     offer.postponeProbe(now);
+    offer.recordTrial(now);
     // A message costs far more than a lease, so a worker keeps its turn while it has idle slots,
     // or until it has a batch in proportion to the leases that it holds.
     if (!link.hasIdleSlots() && link.unsentLeaseCount >= link.leaseCount / 4) {
