@@ -18,6 +18,9 @@ runs beside it after one crash. So each such fact costs up to two crashes before
 With 20 such facts, two workers that restart within seconds, and a loaded machine, three storms of 50,000 facts took 6.7, 2.7 and 12.3 s, against 2.3 and 2.1 s without them. The workers
 restarted 7 times. Only separate worker processes for that function avoid this.
 
+**Failed attempt.** A storm of 200 facts takes 4.0 s in virtual time, on one worker that restarts in 2 s. With five crashing facts it takes 20.6 s. Queuing a first lost lease behind the rest of its storm made that 22.6 s:
+the other leases of the crashed worker go there too, so the storm still ends after the second crashes. One crash for each fact would take 14 s, above the 8 s that `fewCrashingFactsDoNotDoubleTheTimeOfAStorm` asks for.
+
 **Cost.** A function that kills its process at once is FAILED after four runs instead of three. If a fact has crashed on three different inputs, its
 correction waits for the suspects' turn. As for a function that throws, FAILED lasts only until the next change of an input.
 
