@@ -16,7 +16,12 @@ An early cutoff makes it VALID again without a run. The entry is an ordinary one
 
 **Cost.** One closure entry, of about 10 bytes, for each owned prefix in which a fact or its inputs read an absent key. `explain` lists the guard key. Other reads test one more flag.
 
-**What remains.** A commit from before the source's claim, or of 0.6.0, lacks the entry until it is computed again. Making every absent read stale at a claim would fix that, at the cost of
-a scan of all facts and of needless STALE answers. It was not built; `GuardTest.guardOfASourceBlocksAnEarlierReaderOfAnAbsentKey` is expected to fail.
+**Second fix.** A commit from before the source's claim, or of 0.6.0, lacks that entry. The first claim of a prefix now counts as a delete of every absent key: `EvidenceTable.getVersion` returns at least its revision
+for them. Every replica then checks all its facts, and an early cutoff adds the entry. `upgrade finalize` counts as a claim if a prefix has an owner. A record that only claims change, in the closure of every absent read,
+would need no pass, but would miss the commits of 0.6.0.
+
+**Its cost.** Once for each claim: a pass over all facts, and a STALE interval and an unchanged notice for each dependent of any absent key, in any prefix. A failed fact that read one runs again.
+Until its next commit, the check of an older fact reads the version of each evidence key, without the filter of recent changes. The root snapshot has a new field, which is 0 below feature level 1.
 
 **Tests.** `GuardTest.guardOfASourceBlocksTheReadersOfAbsentKeys` and `SourceRecoveryTest.guardMakesAReaderOfOnlyAbsentKeysStale`. Both failed without the fix.
+For the second fix: `GuardTest.guardOfASourceBlocksAnEarlierReaderOfAnAbsentKey`, `claimOfAPrefixCommitsOnlyTheReadersOfAbsentKeysAgain` and `RootStateTest.claimBelowFeatureLevelOneCountsWhenTheLevelRises`.

@@ -33,6 +33,7 @@ final class ChangedKeyScan {
     isUsable =
         functions.isEmpty()
             && evidence.getRecoveryEpoch() <= revision
+            && evidence.getClaimRevision() <= revision
             && evidence.getRowCount(KeyHash.EVIDENCE) / KEYS_PER_CHECK <= factCount;
   }
 

@@ -92,7 +92,7 @@ final class WrittenKeys {
       return false;
     }
     long usedVersion = Closure.decodeVersion(encodedVersion);
-    long version = evidence.getVersion(hash);
+    long version = evidence.getStoredVersion(hash);
     boolean isEvidence = KeyHash.getKind(hash) == KeyHash.EVIDENCE;
     if (version == 0) {
       // The key's tombstone, if it had one, is dropped.

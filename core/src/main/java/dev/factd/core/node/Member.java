@@ -349,6 +349,10 @@ final class Member implements ShardHost, RootListener {
   @Override
   public void onRevision(long revision, long[] changedHashes, long[] writtenHashes) {
     changes.addRevision(revision, changedHashes);
+    if (revision == getEvidence().getClaimRevision()) {
+      // No index lists the readers of absent keys.
+      shards.getReplicas().forEach(ShardReplica::onEvidenceReset);
+    }
     shards.runOnLeaders(leader -> leader.getRepairs().onRevision(revision, changedHashes));
     revisions.addRevision(revision, writtenHashes);
   }

@@ -171,7 +171,7 @@ final class Sweeper {
     Closure closure = closureBuilder.expandClosure(record);
     long keyHash = logged.getSweptKeyHash() == 0 ? tombstones.findInClosure(closure) : 0;
     if (keyHash != 0) {
-      next.setSweptKeyHash(keyHash).setSweptKeyVersion(term.evidence().getVersion(keyHash));
+      next.setSweptKeyHash(keyHash).setSweptKeyVersion(term.evidence().getStoredVersion(keyHash));
     }
     if (isAffected(RunOutcomes.getRunClosure(logged.getOutcome()), tombstones)) {
       next.setOutcome(RunOutcomes.withoutRun(logged.getOutcome()));

@@ -31,6 +31,7 @@ public final class EvidenceTable {
   private volatile long revision;
   private volatile long droppedThrough;
   private volatile long recoveryEpoch;
+  private volatile long claimRevision;
   private long clockMillis;
 
   public long getRevision() {
@@ -75,6 +76,15 @@ public final class EvidenceTable {
     return recoveryEpoch;
   }
 
+  /**
+   * Returns the revision at which a source last claimed a new prefix, or 0. It counts as a delete
+   * of every absent evidence key, because an earlier read of one depends on no guard of that
+   * prefix.
+   */
+  public long getClaimRevision() {
+    return claimRevision;
+  }
+
   public long getNewestTombstoneRevision() {
     return rows.newestTombstoneRevision;
   }
@@ -84,14 +94,27 @@ public final class EvidenceTable {
     return Math.max(rows.newestDefinitionRevision, recoveryEpoch);
   }
 
-  /** Returns the revision that last changed the key, or 0. See {@link #getRecoveryEpoch}. */
+  /** Like {@link #getStoredVersion}, but see {@link #getClaimRevision}. */
   public long getVersion(long hash) {
+    long claimed = claimRevision;
+    if (claimed == 0 || KeyHash.getKind(hash) != KeyHash.EVIDENCE) {
+      return getStoredVersion(hash);
+    }
+    long stamp = rows.records[KeyHash.EVIDENCE].getStamp(hash);
+    return stamp == 0 || (stamp & 1) != 0 ? Math.max(claimed, decodeStamp(stamp)) : stamp >>> 1;
+  }
+
+  /** Returns the revision that last changed the key, or 0. See {@link #getRecoveryEpoch}. */
+  public long getStoredVersion(long hash) {
     if (KeyHash.getKind(hash) == KeyHash.FUNCTION) {
       Deployment deployment = getDeployment(hash);
       return Math.max(deployment.getRevision(deployment.getEntryBucket(hash)), recoveryEpoch);
     }
-    long stored = rows.records[KeyHash.getKind(hash)].getStamp(hash);
-    return (stored & 1) != 0 && stored >>> 1 <= droppedThrough ? 0 : stored >>> 1;
+    return decodeStamp(rows.records[KeyHash.getKind(hash)].getStamp(hash));
+  }
+
+  private long decodeStamp(long stamp) {
+    return (stamp & 1) != 0 && stamp >>> 1 <= droppedThrough ? 0 : stamp >>> 1;
   }
 
   /** {@code entryHash} is the hash of a function or of one of its {@link FunctionBuckets}. */
@@ -123,7 +146,8 @@ public final class EvidenceTable {
 
   /** If not, no {@link #getVersion version} of the evidence key exceeds {@code knownRevision}. */
   public boolean mayHaveChangedAfter(long evidenceHash, long knownRevision) {
-    return rows.evidenceChanges.getMaxVersion(evidenceHash) > knownRevision;
+    return rows.evidenceChanges.getMaxVersion(evidenceHash) > knownRevision
+        || claimRevision > knownRevision;
   }
 
   /** See {@link dev.factd.core.table.LongTable#prefetch}. */
@@ -275,6 +299,12 @@ public final class EvidenceTable {
 
   void setRecoveryEpoch(long epoch) {
     recoveryEpoch = epoch;
+    // Voids the cached checks of closures.
+    changeCount.addAndGet(RECENT_CHANGE_COUNT);
+  }
+
+  void setClaimRevision(long revision) {
+    claimRevision = revision;
     // Voids the cached checks of closures.
     changeCount.addAndGet(RECENT_CHANGE_COUNT);
   }

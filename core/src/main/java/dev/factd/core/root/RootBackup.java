@@ -18,6 +18,7 @@ public final class RootBackup {
     header = contents.header();
     table.replaceRows(contents.rows());
     table.setRecoveryEpoch(header.getRecoveryEpoch());
+    table.setClaimRevision(header.getClaimRevision());
     table.setClockMillis(header.getClockMs());
     table.getTimes().loadHeader(header);
     table.dropTombstones(header.getDroppedThrough());

@@ -31,6 +31,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
       state.table.replaceRows(rows);
       // After the rows, so that a reader of the old rows has recorded the old epoch.
       state.table.setRecoveryEpoch(header.getRecoveryEpoch());
+      state.table.setClaimRevision(header.getClaimRevision());
       long epoch = Math.max(header.getRecoveryEpoch(), header.getLayout().getRestoreRevision());
       state.termHistory =
           header.getTermsCount() == 0
@@ -59,6 +60,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
             .setRevision(state.table.getRevision())
             .setDroppedThrough(state.table.getDroppedThrough())
             .setRecoveryEpoch(state.table.getRecoveryEpoch())
+            .setClaimRevision(state.table.getClaimRevision())
             .setClockMs(state.table.getClockMillis())
             .setWallClockMs(state.table.getTimes().getWallClockMillis())
             .addAllClockSteps(state.table.getTimes().getSteps())

@@ -66,8 +66,15 @@ final class RootState {
         puts == null
             ? applyWrites(revision, decoded)
             : applyEvidenceWrites(revision, decoded, puts);
+    boolean hadOwnership = layout.getFeatureLevel() >= PrefixOwnership.FEATURE_LEVEL;
     if (isLayoutChange(entry)) {
       layout = entry.getLayout();
+    }
+    SystemRecordIndex index = table.getSystemRecords();
+    // The raise of the level stands for all earlier claims.
+    if (layout.getFeatureLevel() >= PrefixOwnership.FEATURE_LEVEL
+        && (hadOwnership ? index.hasNewOwner(revision) : index.hasOwner())) {
+      table.setClaimRevision(revision);
     }
     confirmedRevision = Math.max(confirmedRevision, entry.getStableRevision());
     table.dropTombstones(entry.getDropTombstonesThrough());

@@ -35,6 +35,7 @@ public final class SystemRecordIndex {
   private final Set<String> endingGuards = new HashSet<>();
   private volatile boolean hasGuard;
   private volatile long definableRevision;
+  private long newOwnerRevision;
 
   /** Any thread may call it. */
   public boolean hasGuard() {
@@ -59,6 +60,11 @@ public final class SystemRecordIndex {
   /** Any thread may call it. */
   public boolean hasOwner() {
     return !ownersByPrefix.isEmpty();
+  }
+
+  /** Whether {@code revision}, which is being applied, has given a prefix its first owner. */
+  boolean hasNewOwner(long revision) {
+    return newOwnerRevision == revision;
   }
 
   /** Returns the source of each owned prefix. Any thread may call it. */
@@ -146,8 +152,8 @@ public final class SystemRecordIndex {
       // A longer value names no source, and would only take heap.
       if (record.isDeleted() || record.value().size() > Limits.MAX_KEY_BYTES) {
         ownersByPrefix.remove(prefix);
-      } else {
-        ownersByPrefix.put(prefix, record.value().toStringUtf8());
+      } else if (ownersByPrefix.put(prefix, record.value().toStringUtf8()) == null) {
+        newOwnerRevision = record.version();
       }
     } else if (key.startsWith(SystemKeys.SOURCE_PREFIX)) {
       String suffix = key.substring(SystemKeys.SOURCE_PREFIX.length());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
@@ -15,6 +16,7 @@ import dev.factd.protocol.HoldPolicy;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Put;
 import dev.factd.protocol.Revisions;
+import dev.factd.protocol.SourceKeys;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
@@ -335,6 +337,21 @@ class RootStateTest {
     assertThat(formatOverwrittenFlags(entry)).isEqualTo(flags);
     assertThat(formatOverwrittenFlags(entry.toBuilder().setFormatVersion(2).build()))
         .isEqualTo(formatTwoFlags);
+  }
+
+  @Test
+  void claimBelowFeatureLevelOneCountsWhenTheLevelRises() {
+    RootState state = createStateWithRate();
+    long absentHash = KeyHash.of(KeyHash.EVIDENCE, "cost/1");
+    state.applyEntry(8, createEntry(createPut(2, 1, SourceKeys.getOwnerKey("cost/"))));
+    assertThat(state.table.getVersion(absentHash)).isZero();
+    ClusterLayout.Builder layout = ClusterLayout.newBuilder().setGeneration(1).setFeatureLevel(1);
+
+    state.applyEntry(9, createEntry().toBuilder().setLayout(layout).build());
+    state.applyEntry(10, createEntry(createPut(2, 2, SourceKeys.getOwnerKey("cost/"))));
+
+    assertThat(state.table.getVersion(absentHash)).isEqualTo(9);
+    assertThat(getRateVersion(state)).isEqualTo(7);
   }
 
   private static String formatOverwrittenFlags(RootEntry entry) {

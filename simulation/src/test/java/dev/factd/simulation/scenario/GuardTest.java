@@ -8,7 +8,6 @@ import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
-import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.GuardStatus;
 import dev.factd.protocol.KeyKind;
 import dev.factd.protocol.SourceKeys;
@@ -20,13 +19,11 @@ import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.oracle.HistoryChecker;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No repair reads evidence with a guarded prefix. */
 class GuardTest {
@@ -307,9 +304,6 @@ class GuardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a commit from before the claim of the prefix does not depend on its guard",
-      withExceptions = OpenBugException.class)
   void guardOfASourceBlocksAnEarlierReaderOfAnAbsentKey() {
     TestCluster context = new TestCluster(1);
     context.defineFact("landed", Key.ofEvidence("cost/1"));
@@ -319,8 +313,54 @@ class GuardTest {
     context.putEvidence(SourceKeys.getOwnerKey("cost/"), 1);
     context.putEvidence(GUARD_KEY, 1);
 
-    FactStatus status = context.lookupFact(1, "landed").getStatus();
-    OpenBugException.assertBugIsFixed(() -> assertThat(status).isEqualTo(FACT_STATUS_STALE));
+    assertThat(context.lookupFact(1, "landed").getStatus()).isEqualTo(FACT_STATUS_STALE);
+  }
+
+  /** No lookup reports these facts, and the leader that finds them may be a restarted follower. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "election", "restart", "empty disk"})
+  void claimOfAPrefixCommitsOnlyTheReadersOfAbsentKeysAgain(String fault) {
+    TestCluster context = new TestCluster(1, 1, 1 << 30, 50);
+    context.putEvidence("rate", 1);
+    context.putEvidence("cost/2", 1);
+    context.writeChange(Change.newBuilder().setDeleteEvidence("cost/2").build());
+    context.defineFact("landed", Key.ofEvidence("cost/1"));
+    context.defineFact("deleted", Key.ofEvidence("cost/2"));
+    context.defineFact("quote", Key.ofFact("landed"));
+    context.defineFact("other", Key.ofEvidence("rate"));
+    context.startWorker();
+    context.runFor(2_000);
+    int leaseCount = context.cluster.getHistory().getLeasedKeys().size();
+
+    context.putEvidence(GUARD_KEY, 1);
+    context.putEvidence(SourceKeys.getOwnerKey("cost/"), 1);
+    for (int value = 0; value < 200; value++) {
+      context.putEvidence("unread", value);
+    }
+    int nodeId = (TestCluster.SHARD_LEADER + 1) % 3;
+    if (fault.equals("restart")) {
+      context.cluster.crashNode(nodeId);
+      context.cluster.startNode(nodeId);
+    } else if (fault.equals("empty disk")) {
+      context.restartWithDisk(nodeId, new Disk());
+    }
+    context.waitUntilReady(nodeId);
+    if (!fault.equals("none")) {
+      context.electLeader(TestCluster.SHARD_GROUP, nodeId);
+    }
+    endGuard(context);
+    context.runFor(3_000);
+    // A source puts this record again at each start.
+    context.putEvidence(SourceKeys.getOwnerKey("cost/"), 2);
+    context.runFor(3_000);
+
+    for (String key : List.of("landed", "deleted", "quote")) {
+      assertThat(context.cluster.getHistory().getNotices(key)).hasSize(2);
+      assertThat(context.lookupFact(2, key).getStatus()).isEqualTo(FACT_STATUS_VALID);
+    }
+    assertThat(context.cluster.getHistory().getNotices("other")).hasSize(1);
+    assertThat(context.cluster.getHistory().getLeasedKeys().stream().skip(leaseCount))
+        .isSubsetOf("quote");
   }
 
   @Test

@@ -161,8 +161,13 @@ public final class InputResolver {
 
   private ResolvedInput readEvidence(InputCursor input) {
     long absentVersion = term.evidence().getAbsentVersion();
+    // Read before the owners, so that a claim in between makes the result stale.
+    long claimRevision = term.evidence().getClaimRevision();
     RootRecord row = term.evidence().getRecord(input.getHash());
     long version = row == null ? absentVersion : row.version();
+    if (row == null || row.isDeleted()) {
+      version = Math.max(version, claimRevision);
+    }
     // The row of another key with the same hash still has the version that closures compare.
     ByteString key = UnsafeByteOperations.unsafeWrap(input.getKeyArray(), 0, input.getKeyLength());
     ByteString value =
