@@ -22,7 +22,7 @@ Each step is an ordinary joint change of the log's voters, which `consensus/mode
 | --- | --- |
 | Deriving the count from the layout's voter list | The list has four entries during a replacement, for a count of 3 as well as 5. Restarted voters and demotions need the intended count. |
 | Five voters with no option | With five nodes, no shard and no larger side can then be in the minority, so `factd verify` would lose two faults. A barrier also asks twice as many peers. |
-| A server call for `can-stop` | A ready node votes in all its groups, so the nodes' statuses suffice. The answer is advice: two scripts that ask at once can both get a yes. |
+| A server call for `can-stop` | A ready node votes in all its groups, so the nodes' statuses suffice. Two scripts that asked at once both got a yes, so the command now [reserves the nodes](bugs/can-stop-approves-an-outage.md). |
 
 ## Results
 

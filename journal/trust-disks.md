@@ -15,7 +15,7 @@ current. Five of the eight nodes were not ready, so a load balancer also took th
 | Every listed node raises its root term to one value. | One epoch results, not one for each node. |
 | A shard is trusted only after the root group's epoch. | Otherwise a fact could stay VALID although its input's shard has lost that input. |
 | Only a replica that has waited for 2 s, in a shard without a leader and with a missing node, is trusted. | The other shards start no epoch. Their facts are still recomputed, because the root epoch makes all facts stale. |
-| The request is refused unless a group waits. | A needless epoch recomputes every fact. |
+| The request is refused unless a restarted replica [reports a wait](bugs/trust-disks-without-a-wait.md) that it can end. | A needless epoch recomputes every fact. |
 
 A node is now ready although one of its shards has no leader, if a replica of that shard has been silent for 7 s. Without the delay, a rolling restart
 would go on during a [takeover](takeover.md).
@@ -34,8 +34,7 @@ On 0.6.0, the original reproduction of this wait (nine nodes in three zones) had
 ## Can an epoch be ahead of the clock?
 
 A restore takes its base version from the clock, so an epoch far ahead of it would let the restore reuse versions. Repeated commands once built up a lead of 9 s, and a node now refuses such a repetition.
-`Rejoin` also adds 1 s to a stored term, and has no such refusal. By reading, that lead cannot accumulate: a replica chooses a term once for each process, or after it has waited for 2 s, and the
-clock advances by more in between. So the lead stays below 1 s, in which an operator would have to stop the cluster, run `restore` and start new nodes. No test shows this.
+A start with a recovery flag [waits for the clock](bugs/quick-recovery-starts.md) likewise.
 
 ## Rejected
 

@@ -8,5 +8,3 @@ version from the clock, below the lost revisions, so the retry's `base_revision`
 **Fix.** A node refuses the command with UNAVAILABLE while its term would be ahead of the clock by less than a minute. `TrustDisksTest.repeatedRequestsStartNoEpochAheadOfTheClock` covers it.
 
 **Rejected.** A margin on the restore's base version puts that cluster ahead of the clock, so two later recoveries could choose one epoch. A wait in the simulation only hid the defect.
-
-**Not examined.** `Rejoin` also adds a second to the newest term that it knows. No seed has shown a lead from that.

@@ -43,6 +43,7 @@ import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Put;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.ReserveStopRequest;
 import dev.factd.protocol.Rollout;
 import dev.factd.protocol.RolloutAction;
 import dev.factd.protocol.RolloutChange;
@@ -547,6 +548,14 @@ public final class AsyncFactdClient {
    */
   public CompletableFuture<List<NodeReport>> getNodeStatuses() {
     return NodeReports.readReports(cluster, isPinned, getNodeStatus(), timeoutNanos);
+  }
+
+  /**
+   * Sets or releases {@code is_stop_reserved} in the status of a node from {@link
+   * #getNodeStatuses}, with one attempt.
+   */
+  public CompletableFuture<Void> reserveStop(NodeInfo node, ReserveStopRequest request) {
+    return NodeReports.reserveStop(cluster, node, request, timeoutNanos);
   }
 
   /** Reads one page of a shard's facts. */

@@ -23,6 +23,7 @@ import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.ReserveStopRequest;
 import dev.factd.protocol.Rollout;
 import dev.factd.protocol.RolloutChange;
 import dev.factd.protocol.ScanEvidenceRequest;
@@ -400,6 +401,11 @@ public final class FactdClient implements AutoCloseable {
    */
   public List<NodeReport> getNodeStatuses() {
     return cluster.await(asyncClient::getNodeStatuses);
+  }
+
+  /** See {@link AsyncFactdClient#reserveStop}. */
+  public void reserveStop(NodeInfo node, ReserveStopRequest request) {
+    cluster.await(() -> asyncClient.reserveStop(node, request));
   }
 
   /**

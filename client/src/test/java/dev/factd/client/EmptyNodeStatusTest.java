@@ -1,6 +1,5 @@
 package dev.factd.client;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.FactdGrpc;
@@ -8,7 +7,6 @@ import dev.factd.protocol.GetNodeStatusRequest;
 import dev.factd.protocol.GetTopologyRequest;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Topology;
-import dev.factd.testsupport.OpenBugException;
 import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
@@ -20,16 +18,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EmptyNodeStatusTest extends ClientTestBase {
   /** Either endpoint may answer a client first. */
   private static final int MAX_CLIENT_COUNT = 100;
 
   @Test
-  @ExpectedToFail(
-      value = "a client asks no other endpoint if the node that answers has no layout",
-      withExceptions = OpenBugException.class)
   void statusListsAllNodesAlthoughOneEndpointHasAnEmptyDisk() throws IOException {
     Server emptyNode =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
@@ -44,7 +38,7 @@ class EmptyNodeStatusTest extends ClientTestBase {
       for (int count = 0; count < MAX_CLIENT_COUNT; count++) {
         try (FactdClient client = FactdClient.connect(ClientOptions.of(endpoints))) {
           List<NodeReport> reports = client.getNodeStatuses();
-          assertBugIsFixed(() -> assertThat(reports).hasSizeGreaterThanOrEqualTo(3));
+          assertThat(reports).hasSizeGreaterThanOrEqualTo(3);
         }
       }
     } finally {

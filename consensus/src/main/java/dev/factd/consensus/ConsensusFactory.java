@@ -63,4 +63,10 @@ public interface ConsensusFactory {
    * and start a {@link RecoveryEpoch}. Every survivor must make the same call.
    */
   void forceMembersAtOpen(int groupId, Set<Integer> survivorIds);
+
+  /**
+   * Has the effect of a start with a trusted disk, with a {@link RecoveryEpoch} of at least {@code
+   * term}. Call it before the first {@link #openGroup}.
+   */
+  void trustDiskAtOpen(long term);
 }

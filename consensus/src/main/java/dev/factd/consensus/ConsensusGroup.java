@@ -86,6 +86,13 @@ public interface ConsensusGroup {
   void followTakeover(Takeover takeover);
 
   /**
+   * Returns the quorum of the newest log that this replica knows of, if it has restarted with data
+   * and still lacks the log positions of other nodes. Returns {@link Quorum#UNKNOWN} while it reads
+   * its files, and null if {@link #trustDisk} has no wait to end.
+   */
+  @Nullable Quorum findAwaitedQuorum();
+
+  /**
    * Makes a replica that has waited for other voters for a while trust its disk, as at a start with
    * an override. The group then starts a {@link RecoveryEpoch} of at least {@code term}. The caller
    * may repeat the call.

@@ -1,5 +1,7 @@
 package dev.factd.consensus;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * Separates a group's history before an operator's recovery from the history after it.
  *
@@ -12,6 +14,9 @@ public final class RecoveryEpoch {
   /** Failed elections never raise a term this far above the log index. */
   private static final long MAX_TERM_EXCESS = 100_000;
 
+  /** A clock that is further behind the last epoch is wrong, and must not block a recovery. */
+  private static final long MAX_CLOCK_WAIT_MICROS = TimeUnit.MINUTES.toMicros(1);
+
   private RecoveryEpoch() {}
 
   /**
@@ -22,6 +27,14 @@ public final class RecoveryEpoch {
    */
   public static long chooseTerm(long clockMicros, long storedTerm, long lastIndex) {
     return Math.max(clockMicros, Math.max(storedTerm, lastIndex) + 10 * MAX_TERM_EXCESS);
+  }
+
+  /**
+   * Returns the microseconds that must pass before a result of {@link #chooseTerm} is stored. A
+   * restore takes its first version from the clock, so quick recoveries must not get ahead of that.
+   */
+  public static long computeClockWaitMicros(long term, long clockMicros) {
+    return term - clockMicros < MAX_CLOCK_WAIT_MICROS ? term - clockMicros : 0;
   }
 
   /**

@@ -179,6 +179,11 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
     openOptions.setNextOverride(groupId, new RecoveryOverride(false, survivorIds, clockMicros));
   }
 
+  @Override
+  public synchronized void trustDiskAtOpen(long term) {
+    openOptions.trustDisk(term);
+  }
+
   private void removeFiles(int groupId, boolean shouldKeepCopy) {
     try {
       if (shouldKeepCopy) {

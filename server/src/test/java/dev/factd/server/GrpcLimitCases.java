@@ -40,6 +40,7 @@ import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.Put;
 import dev.factd.protocol.ReadRequest;
+import dev.factd.protocol.ReserveStopRequest;
 import dev.factd.protocol.Result;
 import dev.factd.protocol.ResultBatch;
 import dev.factd.protocol.RunStart;
@@ -277,6 +278,7 @@ final class GrpcLimitCases {
     Status.Code refusal = Status.Code.FAILED_PRECONDITION;
     addFixedSizeMethod("InitCluster", InitClusterRequest.newBuilder().setRequestId(1), refusal);
     addFixedSizeMethod("TrustDisks", TrustDisksRequest.newBuilder(), refusal);
+    addFixedSizeMethod("ReserveStop", ReserveStopRequest.newBuilder(), ok);
   }
 
   private void selectMethod(String name, Descriptor requestType) {

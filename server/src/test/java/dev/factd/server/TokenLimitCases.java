@@ -125,7 +125,12 @@ final class TokenLimitCases {
       addMethod(method, READER, "");
     }
     for (String method :
-        List.of("InitCluster", "TrustDisks", "ChangeMembership", "factd.v1.Backup/Capture")) {
+        List.of(
+            "InitCluster",
+            "TrustDisks",
+            "ReserveStop",
+            "ChangeMembership",
+            "factd.v1.Backup/Capture")) {
       addMethod(method, ADMIN, "");
     }
   }

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.StreamSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -114,6 +115,14 @@ final class FrameRouter implements RouteTable.Links {
   /** Counts as a use of the route, because the caller may send nothing until it is connected. */
   boolean isRouteConnected(int targetId) {
     return peers.getPeer(targetId) != null && peers.isConnected(routes.selectNextHop(targetId));
+  }
+
+  List<Integer> listRelayedNodeIds() {
+    return StreamSupport.stream(peers.getPeers().spliterator(), false)
+        .map(Peer::getNodeId)
+        .filter(id -> routes.getNextHop(id) != id)
+        .sorted()
+        .toList();
   }
 
   boolean isSilent(int targetId) {

@@ -208,6 +208,11 @@ public final class PeerTransport implements Closeable {
     return router.isSilent(nodeId);
   }
 
+  /** Returns the peers whose route passes a relay. A route without traffic counts as direct. */
+  public List<Integer> listRelayedNodeIds() {
+    return router.listRelayedNodeIds();
+  }
+
   /**
    * Returns whether the bulk lane alone keeps failing on the links to most other nodes, and to at
    * least two. The fault is then most likely on this node's host, and no relay avoids it.

@@ -2,9 +2,14 @@ package dev.factd.cli.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.client.NodeReport;
+import dev.factd.protocol.NodeInfo;
+import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +49,42 @@ class FaultToleranceTest {
         .singleElement()
         .asString()
         .startsWith("the move of shard 0");
+  }
+
+  @Test
+  void brokenLinkNeedsARelayThatKeepsRunning() {
+    FaultTolerance tolerance =
+        createTolerance(Set.of(0, 2, 4), 2, status -> status.addRelayedNodes(4));
+
+    assertThat(tolerance.listObstacles(Set.of(0))).anyMatch(text -> text.contains("[[2, 4]]"));
+    assertThat(
+            createTolerance(ALL_IDS, 2, status -> status.addRelayedNodes(4))
+                .listObstacles(Set.of(0)))
+        .isEmpty();
+  }
+
+  @Test
+  void reservedNodeCountsAsStoppedOnlyForOtherNodes() {
+    FaultTolerance tolerance =
+        createTolerance(ALL_IDS, 0, status -> status.setIsStopReserved(true));
+
+    assertThat(IntStream.range(0, 6).filter(id -> tolerance.listObstacles(Set.of(id)).isEmpty()))
+        .containsExactly(0, 1, 3, 5);
+  }
+
+  private static FaultTolerance createTolerance(
+      Set<Integer> readyIds, int changedId, UnaryOperator<NodeStatus.Builder> change) {
+    List<NodeReport> reports = new ArrayList<>();
+    for (int id : readyIds) {
+      NodeStatus.Builder status =
+          NodeStatus.newBuilder()
+              .setIsReady(true)
+              .setTopology(createTopology("aabbcc").setNodeId(id));
+      NodeInfo node = status.getTopology().getNodes(id);
+      reports.add(
+          new NodeReport(node, (id == changedId ? change.apply(status) : status).build(), null));
+    }
+    return FaultTolerance.fromReports(reports);
   }
 
   @Test

@@ -80,6 +80,7 @@ public final class Cluster {
 
   private List<NodeConnection> members = List.of();
   private volatile Topology topology = Topology.getDefaultInstance();
+  private Topology memberTopology = Topology.getDefaultInstance();
 
   /** Every topology received since {@code olderTopologyNanos} was older than {@code topology}. */
   private boolean isReceivingOlderTopologies;
@@ -320,6 +321,17 @@ public final class Cluster {
     updateNodes();
   }
 
+  /** Returns the topology that has named the current members, or the default instance. */
+  public Topology getMemberTopology() {
+    return memberTopology;
+  }
+
+  /** Returns whether the first connection attempt of an endpoint has no result yet. */
+  public boolean isConnecting() {
+    return getEndpoints().stream()
+        .anyMatch(endpoint -> !endpoint.isConnected() && endpoint.getFailure() == null);
+  }
+
   ClientInterceptor createInterceptor(String address) {
     return identity.createInterceptor(settings.endpoints().contains(address));
   }
@@ -394,6 +406,7 @@ public final class Cluster {
   }
 
   private void setMembers(Topology source) {
+    memberTopology = source;
     addressesByMemberId.clear();
     source
         .getNodesList()

@@ -4,6 +4,7 @@ import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.Quorum;
 import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.consensus.Takeover;
 import java.util.List;
@@ -221,6 +222,13 @@ public final class Rejoin {
     host.adoptTerm(recoveryTerm);
     tickCount = 0;
     return true;
+  }
+
+  /** See {@link ConsensusGroup#findAwaitedQuorum}. */
+  public @Nullable Quorum findAwaitedQuorum() {
+    return lowerBound != null || isEmpty || isForced()
+        ? null
+        : new Quorum(newestState.membership().listVoterSets());
   }
 
   /** Replaces the record of {@code knownMembers} with a newer one. */

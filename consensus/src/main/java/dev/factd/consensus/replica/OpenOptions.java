@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /** Decides how each replica of one process opens. Not thread-safe. */
 public final class OpenOptions {
-  private final RecoveryOverride startOverride;
+  private RecoveryOverride startOverride;
 
   /** The groups whose files are no longer those that the process found at its start. */
   private final Set<Integer> changedGroupIds = new HashSet<>();
@@ -21,6 +21,13 @@ public final class OpenOptions {
   /** {@code startOverride} concerns only the files that the process has at its start. */
   public OpenOptions(RecoveryOverride startOverride) {
     this.startOverride = startOverride;
+  }
+
+  /** See {@link dev.factd.consensus.ConsensusFactory#trustDiskAtOpen}. */
+  public void trustDisk(long term) {
+    if (!startOverride.isActive()) {
+      startOverride = new RecoveryOverride(true, Set.of(), term);
+    }
   }
 
   public void recordDeletion(int groupId) {

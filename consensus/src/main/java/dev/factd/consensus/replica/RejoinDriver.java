@@ -2,6 +2,7 @@ package dev.factd.consensus.replica;
 
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.Quorum;
 import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.consensus.Takeover;
 import dev.factd.consensus.raft.RaftCore;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects {@link Rejoin} to a Raft core and its host. It has no timer while nothing is awaited.
@@ -39,6 +41,7 @@ final class RejoinDriver implements RejoinRule, Rejoin.Host {
 
   private volatile String description = "loading the snapshot";
   private volatile PeerWait peerWait = PeerWait.NONE;
+  private volatile @Nullable Quorum awaitedQuorum = Quorum.UNKNOWN;
   private String loggedDescription = "";
   private long tickCount;
   private boolean isTickScheduled;
@@ -82,6 +85,11 @@ final class RejoinDriver implements RejoinRule, Rejoin.Host {
   /** Any thread may call it. */
   PeerWait getPeerWait() {
     return peerWait;
+  }
+
+  /** Any thread may call it. */
+  @Nullable Quorum findAwaitedQuorum() {
+    return awaitedQuorum;
   }
 
   /** The replica has loaded and applied all that it can, so only other nodes can delay it. */
@@ -153,6 +161,7 @@ final class RejoinDriver implements RejoinRule, Rejoin.Host {
   private void runTick() {
     isTickScheduled = false;
     rejoin.onTick();
+    awaitedQuorum = rejoin.findAwaitedQuorum();
     if (rejoin.isRestored()) {
       return;
     }

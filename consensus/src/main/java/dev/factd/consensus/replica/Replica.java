@@ -4,6 +4,7 @@ import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.LogPosition;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.Quorum;
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.Takeover;
 import dev.factd.consensus.raft.RaftCore;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,9 @@ public final class Replica implements ConsensusGroup {
   /** Null until the start, and while the snapshot of an epoch is being saved. */
   private volatile @Nullable ReplicaDriver driver;
 
+  /** The core of a driver whose start waits for the clock. */
+  private @Nullable RaftCore waitingCore;
+
   private volatile boolean isStopped;
 
   public Replica(ReplicaHost host, StateMachine stateMachine) {
@@ -42,12 +47,38 @@ public final class Replica implements ConsensusGroup {
 
   /** Call it once, when the storage has read and verified its files. Earlier messages are lost. */
   public void start(ReplicaOptions options, StoredState state) {
-    startDriver(options, state, false);
+    ReplicaDriver created = createDriver(options, state);
+    long waitMicros = computeClockWaitMicros(options, state);
+    if (waitMicros == 0) {
+      startDriver(created, false);
+      return;
+    }
+    waitingCore = created.core;
+    host.loop()
+        .schedule(
+            TimeUnit.MICROSECONDS.toNanos(waitMicros),
+            () -> {
+              waitingCore = null;
+              startDriver(created, false);
+            });
   }
 
-  private void startDriver(ReplicaOptions options, StoredState state, boolean isDiskCurrent) {
-    ReplicaDriver started =
-        new ReplicaDriver(options, state, host, stateMachine, epoch -> startEpoch(options, epoch));
+  /** A replica with an override stores its recovery term as soon as its driver starts. */
+  private static long computeClockWaitMicros(ReplicaOptions options, StoredState state) {
+    RecoveryOverride override = options.override();
+    if (!override.isActive()) {
+      return 0;
+    }
+    long term = RecoveryEpoch.chooseTerm(override.clockMicros(), state.term(), state.lastIndex());
+    return RecoveryEpoch.computeClockWaitMicros(term, override.clockMicros());
+  }
+
+  private ReplicaDriver createDriver(ReplicaOptions options, StoredState state) {
+    return new ReplicaDriver(
+        options, state, host, stateMachine, epoch -> startEpoch(options, epoch));
+  }
+
+  private void startDriver(ReplicaDriver started, boolean isDiskCurrent) {
     driver = started;
     // Either this sees a concurrent stop, or that stop sees the driver.
     if (!isStopped) {
@@ -77,17 +108,19 @@ public final class Replica implements ConsensusGroup {
     }
     long epoch = snapshot.position().index();
     host.storage().resetLog(snapshot.position());
-    startDriver(
-        new ReplicaOptions(
-            options.config(),
-            options.knownMembers(),
-            RecoveryOverride.NONE,
-            false,
-            options.minSnapshotLogBytes(),
-            options.growthSampleNanos(),
-            false),
-        new StoredState(epoch, options.config().nodeId(), snapshot, List.of(), epoch, List.of()),
-        true);
+    ReplicaDriver next =
+        createDriver(
+            new ReplicaOptions(
+                options.config(),
+                options.knownMembers(),
+                RecoveryOverride.NONE,
+                false,
+                options.minSnapshotLogBytes(),
+                options.growthSampleNanos(),
+                false),
+            new StoredState(
+                epoch, options.config().nodeId(), snapshot, List.of(), epoch, List.of()));
+    startDriver(next, true);
   }
 
   public void receiveMessage(int senderId, RaftMessage message) {
@@ -134,7 +167,7 @@ public final class Replica implements ConsensusGroup {
   /** Returns the Raft core for inspection, or null while the replica has none. */
   public @Nullable RaftCore findCore() {
     ReplicaDriver current = findDriver();
-    return current == null ? null : current.core;
+    return current == null ? waitingCore : current.core;
   }
 
   /** Any thread may call it. */
@@ -212,6 +245,12 @@ public final class Replica implements ConsensusGroup {
   @Override
   public void followTakeover(Takeover takeover) {
     submitInput(current -> current.followTakeover(takeover));
+  }
+
+  @Override
+  public @Nullable Quorum findAwaitedQuorum() {
+    ReplicaDriver current = findDriver();
+    return current == null ? Quorum.UNKNOWN : current.rejoin.findAwaitedQuorum();
   }
 
   @Override

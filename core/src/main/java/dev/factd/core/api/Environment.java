@@ -64,6 +64,11 @@ public interface Environment {
     return Set.of();
   }
 
+  /** Returns the nodes whose messages pass a third node, because the direct link is broken. */
+  default List<Integer> listRelayedNodeIds() {
+    return List.of();
+  }
+
   /** Creates an empty log. A shard has two while it loads a snapshot. Any thread may call this. */
   NoticeLog createNoticeLog(int shard);
 

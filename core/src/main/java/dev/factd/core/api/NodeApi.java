@@ -23,6 +23,8 @@ import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.ReserveStopRequest;
+import dev.factd.protocol.ReserveStopResponse;
 import dev.factd.protocol.Rollout;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
@@ -170,6 +172,8 @@ public interface NodeApi {
   CompletableFuture<InitClusterResponse> initCluster(InitClusterRequest request);
 
   CompletableFuture<TrustDisksResponse> trustDisks(TrustDisksRequest request);
+
+  CompletableFuture<ReserveStopResponse> reserveStop(ReserveStopRequest request);
 
   CompletableFuture<Topology> changeMembership(ChangeMembershipRequest request);
 

@@ -1,6 +1,8 @@
 package dev.factd.core.node;
 
+import dev.factd.consensus.ConsensusFactory;
 import dev.factd.consensus.ConsensusGroup;
+import dev.factd.consensus.Quorum;
 import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.placement.Layouts;
@@ -24,26 +26,27 @@ final class DiskTrusts {
 
   private static final long ANNOUNCEMENT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** A clock that is further behind the last epoch is wrong, and must not block a recovery. */
-  private static final long MAX_CLOCK_WAIT_MICROS = TimeUnit.MINUTES.toMicros(1);
+  private static final int WAIT_REPORT_FEATURE_LEVEL = 1;
 
   private final Member member;
+  private final ConsensusFactory consensus;
   private final long startNanos;
   private DiskTrust trust = DiskTrust.getDefaultInstance();
   private long acceptedNanos;
 
-  DiskTrusts(Member member) {
+  DiskTrusts(Member member, ConsensusFactory consensus) {
     this.member = member;
+    this.consensus = consensus;
     startNanos = member.loop.getNanoTime();
   }
 
   /**
    * Trusts the disks of all nodes that this one hears.
    *
-   * @throws RequestException unless a group may be waiting for a node that is down
+   * @throws RequestException unless that may end the wait of a group for a node that is down
    */
   TrustDisksResponse acceptRequest() {
-    if (!member.root.isOpen()
+    if (!(member.root.isOpen() || Layouts.isCommitted(member.getLayout()))
         || member.loop.getNanoTime() - startNanos < LayoutExchange.CONTACT_TIMEOUT_NANOS) {
       throw new RequestException(
           ErrorCode.ERROR_CODE_UNAVAILABLE, "the node does not know the other nodes yet");
@@ -51,15 +54,19 @@ final class DiskTrusts {
     List<Integer> nodeIds = Layouts.listNodeIds(member.getLayout());
     List<Integer> liveIds = member.directory.listLiveNodeIds();
     List<Integer> missingIds = nodeIds.stream().filter(id -> !liveIds.contains(id)).toList();
-    if (missingIds.isEmpty()
-        || (member.getBarrier().isHealthy()
-            && IntStream.range(0, member.getLayout().getShardsCount())
-                .noneMatch(this::isWaitingForMissingNode))) {
+    List<Integer> trustedIds = nodeIds.stream().filter(liveIds::contains).toList();
+    // Beside a serving node, the root group waits for nobody. Without one, no shard can continue.
+    boolean isRootServing = trustedIds.stream().anyMatch(this::isServing);
+    boolean hasWait =
+        isRootServing
+            ? IntStream.range(0, member.getLayout().getShardsCount()).anyMatch(this::hasShardWait)
+            : hasRootWait();
+    if (missingIds.isEmpty() || !hasWait) {
       throw new RequestException(
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
-          "no group waits for a node that is down, so no disk needs to be trusted");
+          "no group waits for a node that is down in a way that trusted disks would end"
+              + describeRefusal(isRootServing, trustedIds, missingIds));
     }
-    List<Integer> trustedIds = nodeIds.stream().filter(liveIds::contains).toList();
     DiskTrust.Builder next = DiskTrust.newBuilder().setTerm(chooseTerm());
     trustedIds.forEach(id -> next.addIncarnations(getIncarnation(id)));
     acceptTrust(next.build());
@@ -69,19 +76,52 @@ final class DiskTrusts {
         .build();
   }
 
-  /**
-   * Each term is at least a second above the last. A restore takes its first version from the
-   * clock, so quick repetitions must not put the epoch ahead of that.
-   */
+  private static String describeRefusal(
+      boolean isRootServing, List<Integer> liveIds, List<Integer> missingIds) {
+    if (missingIds.isEmpty()) {
+      return ", because all nodes run";
+    }
+    return isRootServing
+        ? "; a shard needs a majority of its replicas, and one that has restarted with its data"
+        : "; this node reaches nodes %s, which have not restarted or are no majority of the root log's voters with their data, as after the demotion of one. If nodes %s run, repair the network. Otherwise start them, or see --force-members"
+            .formatted(liveIds, missingIds);
+  }
+
+  private boolean hasRootWait() {
+    return hasReportedWait(LeaderDirectory.ROOT_GROUP)
+        || (!reportsWaits() && hasLiveMajority(member.getLayout().getVotersList()));
+  }
+
+  /** A host that does not serve may not have opened its replica yet. */
+  private boolean hasShardWait(int shard) {
+    List<Integer> replicaIds = member.getLayout().getShards(shard).getReplicasList();
+    return isWaitingForMissingNode(shard)
+        && (hasReportedWait(LeaderDirectory.getGroupId(shard))
+            || (hasLiveMajority(replicaIds)
+                && (!reportsWaits()
+                    || replicaIds.stream().anyMatch(id -> isLiveWithData(id) && !isServing(id)))));
+  }
+
+  private boolean hasReportedWait(int groupId) {
+    return member.directory.listLiveNodeIds().stream()
+        .map(member.directory::getHeartbeat)
+        .anyMatch(heartbeat -> heartbeat.getTrustableGroupIdsList().contains(groupId));
+  }
+
+  private boolean reportsWaits() {
+    return member.getLayout().getFeatureLevel() >= WAIT_REPORT_FEATURE_LEVEL;
+  }
+
   private long chooseTerm() {
     long clockMicros = TimeUnit.MILLISECONDS.toMicros(member.loop.getWallClockMillis());
     long term =
         RecoveryEpoch.chooseTerm(clockMicros, trust.getTerm(), member.getEvidence().getRevision());
-    if (term > clockMicros && term - clockMicros < MAX_CLOCK_WAIT_MICROS) {
+    long waitMicros = RecoveryEpoch.computeClockWaitMicros(term, clockMicros);
+    if (waitMicros > 0) {
       throw new RequestException(
           ErrorCode.ERROR_CODE_UNAVAILABLE,
           "a recovery has just begun; repeat the request in "
-              + Math.ceilDiv(term - clockMicros, TimeUnit.SECONDS.toMicros(1))
+              + Math.ceilDiv(waitMicros, TimeUnit.SECONDS.toMicros(1))
               + " s if a group still waits");
     }
     return term;
@@ -91,6 +131,49 @@ final class DiskTrusts {
     if (isAcceptedWithin(ANNOUNCEMENT_NANOS)) {
       heartbeat.setDiskTrust(trust);
     }
+    if (!reportsWaits()) {
+      return;
+    }
+    if (isRootTrustable()) {
+      heartbeat.addTrustableGroupIds(LeaderDirectory.ROOT_GROUP);
+    }
+    for (ShardReplica replica : member.shards.getReplicas()) {
+      if (isShardTrustable(replica)) {
+        heartbeat.addTrustableGroupIds(LeaderDirectory.getGroupId(replica.getShard()));
+      }
+    }
+  }
+
+  /** Only the log shows a demotion, so the layout's voters count only until it has been read. */
+  private boolean isRootTrustable() {
+    if (!member.root.isOpen()) {
+      return Layouts.isCommitted(member.getLayout());
+    }
+    Quorum quorum = member.root.getGroup().findAwaitedQuorum();
+    return Quorum.UNKNOWN.equals(quorum)
+        ? hasLiveMajority(member.getLayout().getVotersList())
+        : quorum != null && quorum.isReachedBy(this::isLiveWithData);
+  }
+
+  /** A trusted voter can take over with a demoted replica. */
+  private boolean isShardTrustable(ShardReplica replica) {
+    ConsensusGroup group = replica.findGroup();
+    Quorum quorum = group == null ? null : group.findAwaitedQuorum();
+    return quorum != null
+        && (quorum.isReachedBy(this::isLiveWithData)
+            || hasLiveMajority(member.getLayout().getShards(replica.getShard()).getReplicasList()));
+  }
+
+  private boolean hasLiveMajority(List<Integer> nodeIds) {
+    return Quorum.hasMajority(nodeIds, this::isLiveWithData);
+  }
+
+  private boolean isLiveWithData(int nodeId) {
+    return member.directory.getHeartbeat(nodeId).getHasCommittedLayout();
+  }
+
+  private boolean isServing(int nodeId) {
+    return member.directory.getHeartbeat(nodeId).getIsServing();
   }
 
   void recordHeartbeat(Heartbeat heartbeat) {
@@ -103,7 +186,7 @@ final class DiskTrusts {
 
   /** Only the root group's epoch makes the dependents of a shard's lost facts stale. */
   void tick() {
-    if (!isAcceptedWithin(VALIDITY_NANOS)) {
+    if (!isAcceptedWithin(VALIDITY_NANOS) || !member.root.isOpen()) {
       return;
     }
     member.root.getGroup().trustDisk(trust.getTerm(), /* isEpochRequired= */ true);
@@ -121,6 +204,11 @@ final class DiskTrusts {
   private void acceptTrust(DiskTrust next) {
     trust = next;
     acceptedNanos = member.loop.getNanoTime();
+    if (!member.root.isOpen()) {
+      // A sole voter needs no vote, so each of its replicas must have the term before it opens.
+      consensus.trustDiskAtOpen(next.getTerm());
+      member.layoutExchange.soleVoterCheck.trustDisk();
+    }
   }
 
   private boolean isAcceptedWithin(long durationNanos) {

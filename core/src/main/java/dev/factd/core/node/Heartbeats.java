@@ -84,6 +84,10 @@ final class Heartbeats {
     }
     if (!member.root.isOpen()) {
       member.layoutExchange.soleVoterCheck.recordHeartbeat(heartbeat);
+      if (Layouts.isCommitted(member.getLayout())) {
+        member.directory.recordHeartbeat(originId, heartbeat);
+        member.diskTrusts.recordHeartbeat(heartbeat);
+      }
       member.openRootIfPermitted();
       return;
     }

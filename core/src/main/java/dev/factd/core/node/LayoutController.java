@@ -61,7 +61,7 @@ final class LayoutController {
 
   // The inputs and the result of the last call to isRebalancing.
   private long checkedGeneration;
-  private List<Integer> checkedDeadNodeIds = List.of();
+  private Map<Integer, NodeHealth> checkedNodeHealth = Map.of();
   private boolean hasPlannedChanges;
 
   LayoutController(
@@ -188,18 +188,15 @@ final class LayoutController {
     return (moveAdmission.describeWait().isEmpty() ? splitAdmission : moveAdmission).describeWait();
   }
 
-  /** Returns whether a change is running, or would start if every node but the dead were ready. */
+  /** Returns whether a change is running, or would start if every starting node were ready. */
   boolean isRebalancing(ClusterLayout layout) {
-    List<Integer> deadIds =
-        Layouts.listNodeIds(layout).stream()
-            .filter(id -> failureDetector.getHealth(id) == NodeHealth.DEAD)
-            .toList();
-    if (layout.getGeneration() != checkedGeneration || !deadIds.equals(checkedDeadNodeIds)) {
+    Map<Integer, NodeHealth> nodeHealth =
+        Maps.toMap(Layouts.listNodeIds(layout), id -> predictHealth(layout, id));
+    if (layout.getGeneration() != checkedGeneration || !nodeHealth.equals(checkedNodeHealth)) {
       checkedGeneration = layout.getGeneration();
-      checkedDeadNodeIds = deadIds;
+      checkedNodeHealth = nodeHealth;
       ClusterObservation observation =
-          ClusterObservation.assumeConverged(
-              layout, id -> deadIds.contains(id) ? NodeHealth.DEAD : NodeHealth.READY);
+          ClusterObservation.assumeConverged(layout, id -> predictHealth(layout, id));
       checkedAdmission = new ReplicaAdmission(memoryReports);
       hasPlannedChanges =
           LayoutPlanner.planNextLayout(layout, observation.withAdmission(checkedAdmission))
@@ -216,6 +213,18 @@ final class LayoutController {
                     Set.copyOf(leadership.getVotersList()), Set.copyOf(layout.getVotersList()))
                 .stream()
                 .allMatch(id -> failureDetector.getHealth(id).isSilent()));
+  }
+
+  /** No move waits for a silent node, unless that has been added and has yet to start. */
+  private NodeHealth predictHealth(ClusterLayout layout, int nodeId) {
+    NodeHealth health = failureDetector.getHealth(nodeId);
+    boolean isStarting =
+        health == NodeHealth.UNREADY
+            || (health == NodeHealth.UNREACHABLE
+                && !startedNodeIds.contains(nodeId)
+                && !root.getMembers().learners().contains(nodeId)
+                && !layout.getVotersList().contains(nodeId));
+    return isStarting ? NodeHealth.READY : health;
   }
 
   /** Returns whether this node leads, and the stable layout is the last one in its log. */

@@ -131,7 +131,7 @@ final class Member implements ShardHost, RootListener {
     this.voterStatus =
         new VoterStatus(
             config.nodeId(), directory, shards, id -> failureDetector.getHealth(id).isSilent());
-    this.diskTrusts = new DiskTrusts(this);
+    this.diskTrusts = new DiskTrusts(this, environment.getConsensusFactory());
     this.controller = new LayoutController(root, directory, failureDetector, memory.reports);
     this.replicas = new ReplicaManager(this, environment, shards, this::getLayout, random);
     this.lookups =

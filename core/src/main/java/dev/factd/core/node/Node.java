@@ -45,6 +45,8 @@ import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.ReserveStopRequest;
+import dev.factd.protocol.ReserveStopResponse;
 import dev.factd.protocol.Rollout;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
@@ -121,7 +123,7 @@ public final class Node implements NodeApi {
                     member.loop,
                     Cancellation.NONE,
                     sink));
-    this.statusReader = new StatusReader(member);
+    this.statusReader = new StatusReader(member, environment);
     this.defineQueue = new RequestQueue("defines", DEFINITION_WINDOW_COUNT, member.loop, null);
   }
 
@@ -430,6 +432,11 @@ public final class Node implements NodeApi {
     return admit(
         request,
         () -> CompletableFuture.supplyAsync(member.diskTrusts::acceptRequest, member.loop));
+  }
+
+  @Override
+  public CompletableFuture<ReserveStopResponse> reserveStop(ReserveStopRequest request) {
+    return admit(request, () -> statusReader.reserveStop(request));
   }
 
   @Override

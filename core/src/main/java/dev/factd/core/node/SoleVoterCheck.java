@@ -29,11 +29,18 @@ final class SoleVoterCheck {
   private final EventLoop loop;
   private final long startNanos;
   private final Map<Integer, Long> layoutGenerationsByNode = new HashMap<>();
+  private boolean isDiskTrusted;
 
   SoleVoterCheck(NodeConfig config, EventLoop loop) {
     this.config = config;
     this.loop = loop;
     startNanos = loop.getNanoTime();
+    isDiskTrusted = config.isDiskTrusted();
+  }
+
+  /** The replicas must then open with a trusted disk. */
+  void trustDisk() {
+    isDiskTrusted = true;
   }
 
   void recordHeartbeat(Heartbeat heartbeat) {
@@ -50,7 +57,7 @@ final class SoleVoterCheck {
     if (loop.getNanoTime() - startNanos < LayoutExchange.CONTACT_TIMEOUT_NANOS) {
       return "the node has just started, and another member may still send a newer layout";
     }
-    if (config.isDiskTrusted() || !config.survivorIds().isEmpty()) {
+    if (isDiskTrusted || !config.survivorIds().isEmpty()) {
       return null;
     }
     Set<Integer> unconfirmedIds = listUnconfirmedNodeIds(layout);

@@ -1,5 +1,6 @@
 package dev.factd.core.node;
 
+import dev.factd.core.api.Environment;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardReplica;
@@ -8,6 +9,8 @@ import dev.factd.core.wire.Leadership;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Release;
+import dev.factd.protocol.ReserveStopRequest;
+import dev.factd.protocol.ReserveStopResponse;
 import dev.factd.protocol.ShardInfo;
 import dev.factd.protocol.Topology;
 import java.util.List;
@@ -16,9 +19,21 @@ import java.util.concurrent.CompletableFuture;
 /** Describes the cluster and this node to clients. Thread-safe. */
 final class StatusReader {
   private final Member member;
+  private final Environment environment;
+  private final StopReservations stopReservations = new StopReservations();
 
-  StatusReader(Member member) {
+  StatusReader(Member member, Environment environment) {
     this.member = member;
+    this.environment = environment;
+  }
+
+  CompletableFuture<ReserveStopResponse> reserveStop(ReserveStopRequest request) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          stopReservations.applyRequest(request, member.loop.getNanoTime());
+          return ReserveStopResponse.getDefaultInstance();
+        },
+        member.loop);
   }
 
   CompletableFuture<Topology> getTopology() {
@@ -60,18 +75,25 @@ final class StatusReader {
       topology.setRootLeader(rootLeaderId);
     }
     for (int shard = 0; shard < member.getShardCount(); shard++) {
-      ShardInfo.Builder info =
-          topology
-              .addShardsBuilder()
-              .addAllReplicas(layout.getShards(shard).getReplicasList())
-              .addAllTargetReplicas(layout.getShards(shard).getTargetList());
-      int groupId = LeaderDirectory.getGroupId(shard);
-      Leadership leadership = member.directory.getLeadership(groupId);
-      if (leadership != null) {
-        info.setLeader(member.directory.getLeaderId(groupId)).setLeaderTerm(leadership.getTerm());
-      }
+      topology.addShards(describeShard(layout, shard));
+    }
+    if (layout.getHasPendingShard()) {
+      topology.setPendingShard(describeShard(layout, layout.getShardsCount() - 1));
     }
     return topology.build();
+  }
+
+  private ShardInfo describeShard(ClusterLayout layout, int shard) {
+    ShardInfo.Builder info =
+        ShardInfo.newBuilder()
+            .addAllReplicas(layout.getShards(shard).getReplicasList())
+            .addAllTargetReplicas(layout.getShards(shard).getTargetList());
+    int groupId = LeaderDirectory.getGroupId(shard);
+    Leadership leadership = member.directory.getLeadership(groupId);
+    if (leadership != null) {
+      info.setLeader(member.directory.getLeaderId(groupId)).setLeaderTerm(leadership.getTerm());
+    }
+    return info.build();
   }
 
   /** A node that is still catching up would only forward its lookups, and catch up later. */
@@ -92,6 +114,8 @@ final class StatusReader {
                   NodeStatus.newBuilder()
                       .setTopology(buildTopology())
                       .setIsReady(member.isReady())
+                      .setIsStopReserved(stopReservations.isReserved(member.loop.getNanoTime()))
+                      .addAllRelayedNodes(environment.listRelayedNodeIds())
                       .setRelease(Release.VERSION)
                       .setMaxFeatureLevel(member.getMaxFeatureLevel())
                       .setDegradation(member.health.getReport().getDegradation())

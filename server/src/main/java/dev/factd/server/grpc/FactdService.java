@@ -35,6 +35,8 @@ import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.ReserveStopRequest;
+import dev.factd.protocol.ReserveStopResponse;
 import dev.factd.protocol.Rollout;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
@@ -179,6 +181,12 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   @Override
   public void trustDisks(TrustDisksRequest request, StreamObserver<TrustDisksResponse> observer) {
     sendResult(getAuthorizedNode().trustDisks(request), observer);
+  }
+
+  @Override
+  public void reserveStop(
+      ReserveStopRequest request, StreamObserver<ReserveStopResponse> observer) {
+    sendResult(getAuthorizedNode().reserveStop(request), observer);
   }
 
   @Override

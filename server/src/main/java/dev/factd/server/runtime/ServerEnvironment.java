@@ -239,6 +239,11 @@ public final class ServerEnvironment implements Environment {
   }
 
   @Override
+  public List<Integer> listRelayedNodeIds() {
+    return transport.listRelayedNodeIds();
+  }
+
+  @Override
   public int getCpuContentionPercent() {
     return cpuMonitor.getContentionPercent();
   }

@@ -23,6 +23,8 @@ import dev.factd.protocol.ListFactsResponse;
 import dev.factd.protocol.LookupRequest;
 import dev.factd.protocol.LookupResponse;
 import dev.factd.protocol.LookupResult;
+import dev.factd.protocol.ReserveStopRequest;
+import dev.factd.protocol.ReserveStopResponse;
 import dev.factd.protocol.Rollout;
 import dev.factd.protocol.ScanEvidenceRequest;
 import dev.factd.protocol.ScanEvidenceResponse;
@@ -222,6 +224,10 @@ public record AuthorizedNode(NodeApi node, Caller caller) {
 
   public CompletableFuture<TrustDisksResponse> trustDisks(TrustDisksRequest request) {
     return AuditLog.logCall(caller, request, () -> node.trustDisks(request));
+  }
+
+  public CompletableFuture<ReserveStopResponse> reserveStop(ReserveStopRequest request) {
+    return AuditLog.logCall(caller, request, () -> node.reserveStop(request));
   }
 
   private CompletableFuture<WriteResponse> submitWrite(

@@ -254,6 +254,11 @@ public final class Replica implements ConsensusGroup, ReplicaListener, ReplicaLo
   }
 
   @Override
+  public @Nullable Quorum findAwaitedQuorum() {
+    return replica.findAwaitedQuorum();
+  }
+
+  @Override
   public void trustDisk(long term, boolean isEpochRequired) {
     replica.trustDisk(term, isEpochRequired);
   }

@@ -131,6 +131,11 @@ public final class SimulatedConsensus {
       }
 
       @Override
+      public void trustDiskAtOpen(long term) {
+        openOptions.trustDisk(term);
+      }
+
+      @Override
       public void quarantineGroup(int groupId) {
         Replica replica = findReplica(nodeId, groupId);
         if (replica != null) {

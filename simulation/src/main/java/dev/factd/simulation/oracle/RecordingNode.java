@@ -47,6 +47,8 @@ import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Notice;
 import dev.factd.protocol.NoticeBatch;
 import dev.factd.protocol.RepairProgress;
+import dev.factd.protocol.ReserveStopRequest;
+import dev.factd.protocol.ReserveStopResponse;
 import dev.factd.protocol.Revisions;
 import dev.factd.protocol.Rollout;
 import dev.factd.protocol.ScanEvidenceRequest;
@@ -514,6 +516,11 @@ public final class RecordingNode implements NodeApi {
   @Override
   public CompletableFuture<TrustDisksResponse> trustDisks(TrustDisksRequest request) {
     return node.trustDisks(request);
+  }
+
+  @Override
+  public CompletableFuture<ReserveStopResponse> reserveStop(ReserveStopRequest request) {
+    return node.reserveStop(request);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.consensus.RecoveryEpoch;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.SubscribeRequest;
@@ -18,16 +19,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Requests of an operator that have another effect than the manual describes. */
+/** An operator's request has the effect that the manual describes, or is refused. */
 class OperatorRequestTest {
   private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
 
   @Test
-  @ExpectedToFail(
-      value = "a node takes any failing barrier for a wait",
-      withExceptions = OpenBugException.class)
   void isolatedNodeRefusesToTrustDisksWhileTheOthersServe() {
     TestCluster context = startCluster(3, 1);
     context.network.dropMessages(matchNode(0));
@@ -35,26 +35,48 @@ class OperatorRequestTest {
 
     boolean isAccepted = tryTrustDisks(context, 0);
 
-    assertBugIsFixed(() -> assertThat(isAccepted).as("request is accepted").isFalse());
+    assertThat(isAccepted).as("request is accepted").isFalse();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the stop has demoted node 2, so the trusted nodes are no majority of the voters",
-      withExceptions = OpenBugException.class)
+  void restartedIsolatedNodeRefusesToTrustDisks() {
+    TestCluster context = startCluster(3, 1);
+    context.network.dropMessages(matchNode(0));
+    context.cluster.crashNode(0);
+    context.cluster.startNode(0);
+    context.runFor(10_000);
+
+    assertThat(tryTrustDisks(context, 0)).isFalse();
+  }
+
+  @Test
+  void nodeThatHasKeptRunningAcceptsTheRequestForARestartedOne() {
+    TestCluster context = startCluster(3, 1);
+    List.of(1, 2).forEach(context.cluster::crashNode);
+    context.cluster.startNode(1);
+    context.runFor(10_000);
+
+    assertThat(tryTrustDisks(context, 0)).isTrue();
+    List.of(0, 1).forEach(context::waitUntilReady);
+  }
+
+  @Test
   void trustDisksEndsTheWaitAfterAnOrderlyShutdownOrIsRefused() {
     TestCluster context = startCluster(3, 1);
     NODE_IDS.reversed().forEach(id -> LeadershipHandoverTest.stopNodes(context, 5 * SECOND, id));
     List.of(1, 2).forEach(context.cluster::startNode);
+    context.runFor(15_000);
+    assertThat(context.getStatus(1).getIsReady()).isFalse();
 
-    assertTrustDisksEndsTheWaitOrIsRefused(context);
+    boolean isAccepted = tryTrustDisks(context, 1);
+    context.runFor(70_000);
+
+    assertThat(context.getStatus(1).getIsReady()).as("node 1 is ready").isEqualTo(isAccepted);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a learner accepts the request, and the waiting voter ignores its heartbeats",
-      withExceptions = OpenBugException.class)
-  void trustDisksEndsTheWaitOfASoleVoterOrIsRefused() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void trustDisksEndsTheWaitOfASoleVoter(int calledNodeId) {
     TestCluster context = TestCluster.startWithSpareNodes(1, 1, 2);
     for (int nodeId : List.of(1, 2)) {
       ChangeMembershipRequest addition =
@@ -67,15 +89,20 @@ class OperatorRequestTest {
     context.runFor(5_000);
     List.of(2, 0).forEach(context.cluster::crashNode);
     context.cluster.startNode(0);
+    context.runFor(15_000);
+    assertThat(context.getStatus(0).getIsReady()).isFalse();
 
-    assertTrustDisksEndsTheWaitOrIsRefused(context);
+    assertThat(tryTrustDisks(context, calledNodeId)).isTrue();
+
+    List.of(0, 1).forEach(context::waitUntilReady);
+    // The disk may be an old copy, so no group may continue its versions.
+    assertThat(context.cluster.getConsensus().getReplicas())
+        .isNotEmpty()
+        .allMatch(replica -> RecoveryEpoch.isBetween(0, replica.getLastPosition().index()));
   }
 
   /** {@code factd node remove} waits for the end of {@code is_rebalancing}. */
   @Test
-  @ExpectedToFail(
-      value = "the plan counts a silent node as ready, and has a move that never starts",
-      withExceptions = OpenBugException.class)
   void removalEndsWhileAnUnrelatedNodeIsDown() {
     TestCluster context = startCluster(5, 10);
     context.cluster.crashNode(4);
@@ -88,7 +115,7 @@ class OperatorRequestTest {
     Topology topology = context.getStatus(1).getTopology();
     assertThat(topology.getNodesCount()).isEqualTo(4);
     assertThat(topology.getShardsList()).allMatch(shard -> shard.getTargetReplicasCount() == 0);
-    assertBugIsFixed(() -> assertThat(topology.getIsRebalancing()).as("is_rebalancing").isFalse());
+    assertThat(topology.getIsRebalancing()).as("is_rebalancing").isFalse();
   }
 
   @Test
@@ -113,9 +140,6 @@ class OperatorRequestTest {
 
   /** A restore that follows takes its first version from the clock, and so reuses versions. */
   @Test
-  @ExpectedToFail(
-      value = "each start adds a second to the stored term, whatever the clock shows",
-      withExceptions = OpenBugException.class)
   void quickStartsWithARecoveryFlagPutNoEpochAheadOfTheClock() {
     TestCluster context = startCluster(3, 1);
 
@@ -128,7 +152,7 @@ class OperatorRequestTest {
     long epoch = context.cluster.getNode(0).getApi().getRecoveryEpoch();
     long clockMicros = context.cluster.getConsensus().beginLossOfEntries();
     assertThat(epoch).isPositive();
-    assertBugIsFixed(() -> assertThat(epoch).isLessThan(clockMicros));
+    assertThat(epoch).isLessThan(clockMicros);
   }
 
   private static TestCluster startCluster(int nodeCount, int shardCount) {
@@ -162,16 +186,5 @@ class OperatorRequestTest {
         context.getApi(nodeId).trustDisks(TrustDisksRequest.getDefaultInstance());
     context.waitUntil(response::isDone);
     return !response.isCompletedExceptionally();
-  }
-
-  private static void assertTrustDisksEndsTheWaitOrIsRefused(TestCluster context) {
-    context.runFor(15_000);
-    assertThat(context.getStatus(1).getIsReady()).isFalse();
-
-    boolean isAccepted = tryTrustDisks(context, 1);
-    context.runFor(70_000);
-
-    boolean isReady = context.getStatus(1).getIsReady();
-    assertBugIsFixed(() -> assertThat(isReady).as("node 1 is ready").isEqualTo(isAccepted));
   }
 }

@@ -2,11 +2,9 @@ package dev.factd.systemtests.scenarios;
 
 import static dev.factd.systemtests.cli.CommandResult.runFactd;
 import static dev.factd.systemtests.scenarios.Fixtures.waitUntil;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.launcher.LocalNode;
-import dev.factd.testsupport.OpenBugException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,18 +12,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** {@code factd node can-stop} approves stops after which a group has no majority. */
+/** {@code factd node can-stop} refuses stops after which a group has no majority. */
 @Execution(ExecutionMode.CONCURRENT)
 class CanStopTest {
   /** On a busy host, the command also refuses because a node is briefly not ready. */
   private static final int ATTEMPT_COUNT = 30;
 
   @Test
-  @ExpectedToFail(
-      value = "the status has no information about relayed links",
-      withExceptions = OpenBugException.class)
   void onlyNodeThatConnectsTheOtherTwoIsRefused(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
       LocalNode node = cluster.getProcesses().getNode(1);
@@ -38,14 +32,11 @@ class CanStopTest {
 
       boolean isApproved = isEverApproved(cluster, "0");
 
-      assertBugIsFixed(() -> assertThat(isApproved).as("approval of node 0").isFalse());
+      assertThat(isApproved).as("approval of node 0").isFalse();
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the command only reads the status, and reserves nothing",
-      withExceptions = OpenBugException.class)
   void twoCallersDoNotBothGetApprovalToStopOneOfThreeNodes(@TempDir Path directory)
       throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
@@ -53,14 +44,11 @@ class CanStopTest {
 
       boolean isApproved = isEverApproved(cluster, "1");
 
-      assertBugIsFixed(() -> assertThat(isApproved).as("approval of node 1").isFalse());
+      assertThat(isApproved).as("approval of node 1").isFalse();
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the topology lists only routed shards",
-      withExceptions = OpenBugException.class)
   void majorityOfTheNewShardOfASplitIsRefused(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 5, "--shards=1")) {
       assertThat(cluster.getClient().getTopology().getShards(0).getReplicasList())
@@ -78,7 +66,7 @@ class CanStopTest {
 
       boolean isApproved = isEverApproved(cluster, "3,4");
 
-      assertBugIsFixed(() -> assertThat(isApproved).as("approval of nodes 3 and 4").isFalse());
+      assertThat(isApproved).as("approval of nodes 3 and 4").isFalse();
     }
   }
 
