@@ -52,6 +52,9 @@ public final class Barrier {
 
     boolean isCaughtUp();
 
+    /** See {@link OverdueRecords}. */
+    boolean hasOverdueRecord();
+
     Quorum getRootQuorum();
   }
 
@@ -306,8 +309,11 @@ public final class Barrier {
       outstandingSinceNanos = completedNanos;
       isHealthy = true;
     }
-    waiters.releaseWaiters(completedRound);
-    leadershipChecks.releaseWaiters(completedRound);
+    // The node stays healthy, because it must still forward writes, such as renewals.
+    if (!host.hasOverdueRecord()) {
+      waiters.releaseWaiters(completedRound);
+      leadershipChecks.releaseWaiters(completedRound);
+    }
   }
 
   private void addTarget(Target target) {
@@ -327,6 +333,11 @@ public final class Barrier {
     long now = loop.getNanoTime();
     if (now - completedNanos > TIMEOUT_NANOS) {
       isHealthy = false;
+    }
+    if (host.hasOverdueRecord()) {
+      waiters.refuseWaiters(
+          completedRound,
+          "the time to live of a record has ended, and the root group has not committed its expiry");
     }
     // An unhealthy node refuses quickly.
     long cutoffNanos = now - (isHealthy ? TIMEOUT_NANOS : PROBE_INTERVAL_NANOS);

@@ -4,7 +4,6 @@ import dev.factd.core.table.LongTable;
 import dev.factd.core.table.MemorySize;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
 
 /**
  * The {@link LogClock} deadlines of the evidence records that expire, by key hash. Equal ranges of
@@ -21,19 +20,17 @@ final class DeadlineTable {
   private final LongTable deadlines = new LongTable(0);
   private final LongArrayList bucketHashes = new LongArrayList();
 
-  // A power of two.
-  private int bucketCount = 1;
-
-  // Element 1 is the root, element i is the minimum of 2i and 2i + 1, and bucketCount + b is a
-  // lower bound of the deadlines in bucket b that takeDueHashes has not returned.
-  private long[] bounds = new long[2];
+  // Lower bounds for each bucket: of all deadlines, and of those that takeDueHashes has not
+  // returned.
+  private final MinimumTree bounds = new MinimumTree();
+  private final MinimumTree untakenBounds = new MinimumTree();
 
   boolean isEmpty() {
     return deadlines.getSize() == 0;
   }
 
   MemorySize getMemorySize() {
-    return new MemorySize((long) bounds.length * Long.BYTES, deadlines.getMemoryBytes());
+    return new MemorySize(2 * bounds.getMemoryBytes(), deadlines.getMemoryBytes());
   }
 
   /** Returns 0 if the record does not expire. */
@@ -61,26 +58,18 @@ final class DeadlineTable {
       return;
     }
     deadlines.put(hash, deadlineMillis);
-    while (deadlines.getMemoryBytes() >= 2L * bucketCount * MIN_BUCKET_BYTES) {
-      splitBuckets();
+    while (deadlines.getMemoryBytes() >= 2L * bounds.getLeafCount() * MIN_BUCKET_BYTES) {
+      bounds.splitLeaves();
+      untakenBounds.splitLeaves();
     }
-    int index = bucketCount + (int) (((hash >>> 32) * bucketCount) >>> 32);
-    for (; index > 0 && bounds[index] > deadlineMillis; index /= 2) {
-      bounds[index] = deadlineMillis;
-    }
-  }
-
-  private void splitBuckets() {
-    bounds = Arrays.copyOf(bounds, 2 * bounds.length);
-    bucketCount *= 2;
-    for (int index = bucketCount; index < bounds.length; index++) {
-      bounds[index] = bounds[index / 2];
-    }
+    int bucket = (int) (((hash >>> 32) * bounds.getLeafCount()) >>> 32);
+    bounds.lowerLeaf(bucket, deadlineMillis);
+    untakenBounds.lowerLeaf(bucket, deadlineMillis);
   }
 
   /** Makes {@link #takeDueHashes} return the records again that it has returned before. */
   void resetTakenHashes() {
-    Arrays.fill(bounds, 0);
+    untakenBounds.setAllLeaves(0);
   }
 
   /**
@@ -88,16 +77,13 @@ final class DeadlineTable {
    * each put. They stay in the table. Returns false if no bucket can have a due record.
    */
   boolean takeDueHashes(long nowMillis, LongList output) {
-    long firstMillis = bounds[1];
+    long firstMillis = untakenBounds.getMinimum();
     if (firstMillis > nowMillis) {
       return false;
     }
-    int index = 1;
-    while (index < bucketCount) {
-      index = bounds[2 * index] == firstMillis ? 2 * index : 2 * index + 1;
-    }
+    int bucket = untakenBounds.findMinimumLeaf();
     long nextMillis = Long.MAX_VALUE;
-    loadBucket((index - bucketCount) * getTagsPerBucket());
+    loadBucket(bucket);
     for (int hashIndex = 0; hashIndex < bucketHashes.size(); hashIndex++) {
       long hash = bucketHashes.getLong(hashIndex);
       long deadlineMillis = deadlines.get(hash);
@@ -107,38 +93,33 @@ final class DeadlineTable {
         output.add(hash);
       }
     }
-    bounds[index] = nextMillis;
-    for (index /= 2; index > 0; index /= 2) {
-      bounds[index] = Math.min(bounds[2 * index], bounds[2 * index + 1]);
-    }
+    untakenBounds.setLeaf(bucket, nextMillis);
     return true;
   }
 
   /**
-   * Returns the first tag from {@code firstTag} on that may have a deadline of at most {@code
-   * millis}, or {@link LongTable#TAG_LIMIT}. One call reads a bounded number of buckets.
+   * Returns false if no record has a deadline of at most {@code millis}. One call reads a bounded
+   * number of buckets, so a later call may return false for the same records.
    */
-  long skipLaterDeadlines(long firstTag, long millis) {
-    long endTag =
-        Math.min(LongTable.TAG_LIMIT, firstTag + MAX_BUCKETS_PER_STEP * getTagsPerBucket());
-    for (long tag = firstTag; tag < endTag; tag += getTagsPerBucket()) {
-      loadBucket(tag);
-      for (int index = 0; index < bucketHashes.size(); index++) {
-        if (deadlines.get(bucketHashes.getLong(index)) <= millis) {
-          return tag;
-        }
+  boolean mayHaveDeadlineThrough(long millis) {
+    for (int count = 0; count < MAX_BUCKETS_PER_STEP && bounds.getMinimum() <= millis; count++) {
+      int bucket = bounds.findMinimumLeaf();
+      long firstMillis = Long.MAX_VALUE;
+      loadBucket(bucket);
+      for (int hashIndex = 0; hashIndex < bucketHashes.size(); hashIndex++) {
+        firstMillis = Math.min(firstMillis, deadlines.get(bucketHashes.getLong(hashIndex)));
+      }
+      bounds.setLeaf(bucket, firstMillis);
+      if (firstMillis <= millis) {
+        return true;
       }
     }
-    return endTag;
+    return bounds.getMinimum() <= millis;
   }
 
-  private long getTagsPerBucket() {
-    return LongTable.TAG_LIMIT / bucketCount;
-  }
-
-  private void loadBucket(long firstTag) {
+  private void loadBucket(int bucket) {
+    long tagCount = LongTable.TAG_LIMIT / bounds.getLeafCount();
     bucketHashes.clear();
-    long endTag = Math.min(LongTable.TAG_LIMIT, firstTag + getTagsPerBucket());
-    deadlines.collectRange(firstTag, endTag, bucketHashes);
+    deadlines.collectRange(bucket * tagCount, (bucket + 1) * tagCount, bucketHashes);
   }
 }

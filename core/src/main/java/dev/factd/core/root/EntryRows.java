@@ -24,6 +24,8 @@ final class EntryRows {
   /** From this level on, a redefinition records a delete of its own revision too. */
   private static final int OWN_DELETE_FEATURE_LEVEL = 1;
 
+  private static final int DEADLINE_AGE_FEATURE_LEVEL = 1;
+
   /** Applies the staged change {@code index} to the row of its key. */
   interface StagedChangeApplier {
     void applyChange(int index, PendingRow pending);
@@ -308,6 +310,14 @@ final class EntryRows {
     return row.withChangeTimes(
         published != null && published.version() == row.version()
             ? published.changeTimes()
-            : ChangeTimes.recordChange(published, wallClockMillis));
+            : ChangeTimes.recordChange(
+                published, wallClockMillis - computeOverdueMillis(published)));
+  }
+
+  /** A record has been outdated since its deadline, however late its expiry or next put applies. */
+  private long computeOverdueMillis(@Nullable RootRecord row) {
+    return featureLevel < DEADLINE_AGE_FEATURE_LEVEL || row == null || row.deadlineMillis() == 0
+        ? 0
+        : Math.max(0, table.getClockMillis() - row.deadlineMillis());
   }
 }

@@ -29,6 +29,10 @@ final class ReceivedClock {
     return clock.receivedNanos();
   }
 
+  long getMillisAt(long nowNanos) {
+    return selectLaterClock(clock, nowNanos).getMillisAt(nowNanos);
+  }
+
   void receiveEntry(DecodedEntry entry, long nowNanos) {
     RootEntry header = entry.header();
     if (header.getTermId() == 0) {

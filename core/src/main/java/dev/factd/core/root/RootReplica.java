@@ -64,6 +64,7 @@ public final class RootReplica implements StateMachine {
   private final RootState state = new RootState(new EvidenceTable());
   private final StartupExpiry startupExpiry = new StartupExpiry(state.table);
   private final EvidenceFeed feed;
+  private final OverdueRecords overdueRecords;
   private final SyncExchange exchange;
   private final CoalescedTask exchangeAdvance;
   private final Barrier barrier;
@@ -107,6 +108,7 @@ public final class RootReplica implements StateMachine {
     this.budgets = budgets;
     this.listener = listener;
     this.feed = new EvidenceFeed(nodeId, state, loop, budgets, this::applyStable);
+    this.overdueRecords = new OverdueRecords(state.table, feed.getClock(), loop.getNanoTime());
     this.exchange = new SyncExchange(nodeId, incarnation, loop, this, feed, sender, votingTerms);
     this.exchangeAdvance = new CoalescedTask(loop, exchange::advance);
     this.barrier = exchange.barrier;
@@ -217,6 +219,10 @@ public final class RootReplica implements StateMachine {
     return isCaughtUp && startupExpiry.isComplete();
   }
 
+  boolean hasOverdueRecord() {
+    return overdueRecords.hasOverdueRecord(loop.getNanoTime());
+  }
+
   private void advanceStartupExpiry() {
     if (isCaughtUp) {
       startupExpiry.advance(getGroup().getVotingTerm());
@@ -299,6 +305,7 @@ public final class RootReplica implements StateMachine {
   private void applyStable(long revision, DecodedEntry decoded) {
     RootEntry entry = decoded.header();
     boolean isLayoutChange = state.isLayoutChange(entry);
+    overdueRecords.recordEntry(loop.getNanoTime());
     state.table.getTimes().recordEntry(revision, entry.getClockMs(), entry.getWallClockMs());
     RootState.Applied applied = state.applyEntry(revision, decoded);
     advanceStartupExpiry();

@@ -1,7 +1,5 @@
 package dev.factd.core.root;
 
-import dev.factd.core.table.LongTable;
-
 /**
  * Decides when a node that has started has applied the expiries that fell due while the cluster was
  * stopped. Until then it neither passes nor answers a barrier. Runs on the node loop.
@@ -19,9 +17,8 @@ final class StartupExpiry {
   // A revision of a leader that ran after this node had started. Its stamp includes any downtime.
   private long currentRevision = UNKNOWN;
 
-  // No record with a tag below checkedTag has a deadline of at most dueMillis.
   private long dueMillis = Long.MAX_VALUE;
-  private long checkedTag;
+  private boolean isComplete;
 
   StartupExpiry(EvidenceTable table) {
     this.table = table;
@@ -42,7 +39,7 @@ final class StartupExpiry {
   }
 
   boolean isComplete() {
-    return checkedTag == LongTable.TAG_LIMIT;
+    return isComplete;
   }
 
   /** Requires that the root replica has caught up. {@code votingTerm} is its present term. */
@@ -55,10 +52,10 @@ final class StartupExpiry {
       return;
     }
     if (rows.deadlines.isEmpty()) {
-      checkedTag = LongTable.TAG_LIMIT;
+      isComplete = true;
     } else if (isClockCurrent() && table.getRevision() >= currentRevision) {
       dueMillis = Math.min(dueMillis, table.getClockMillis());
-      checkedTag = rows.deadlines.skipLaterDeadlines(checkedTag, dueMillis);
+      isComplete = !rows.deadlines.mayHaveDeadlineThrough(dueMillis);
     }
   }
 }

@@ -144,6 +144,11 @@ final class SyncExchange implements Barrier.Host {
   }
 
   @Override
+  public boolean hasOverdueRecord() {
+    return root.hasOverdueRecord();
+  }
+
+  @Override
   public Quorum getRootQuorum() {
     return root.isOpen() ? root.getGroup().getQuorum() : Quorum.UNKNOWN;
   }

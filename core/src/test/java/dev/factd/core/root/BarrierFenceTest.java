@@ -72,6 +72,11 @@ class BarrierFenceTest implements Barrier.Host {
   }
 
   @Override
+  public boolean hasOverdueRecord() {
+    return false;
+  }
+
+  @Override
   public boolean isCaughtUp() {
     return true;
   }

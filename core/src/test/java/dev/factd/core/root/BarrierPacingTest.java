@@ -95,6 +95,11 @@ class BarrierPacingTest implements Barrier.Host {
   }
 
   @Override
+  public boolean hasOverdueRecord() {
+    return false;
+  }
+
+  @Override
   public boolean isCaughtUp() {
     return true;
   }
