@@ -9,7 +9,7 @@
 **Fix.** As in Python, a flush throws an unknown outcome if a value that was replaced during its wait is unfinished at the timeout. It still waits for the other values, whose outcome may be definite.
 Keeping the first value's deadline was rejected: the newest value would be sent with almost no time left.
 
-**What remains.** A replacement through another publisher of the same client is not detected.
+**Another publisher (K90).** Its replacement has its own timeout, and was not detected at first. At the timeout, a flush now asks all publishers of the client. `SharedValueFlushTest` shows it.
 
 **Cost.** A flush that would have succeeded within its second timeout now throws. One clock read and one small object for each value.
 

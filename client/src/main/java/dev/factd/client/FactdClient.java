@@ -554,7 +554,7 @@ public final class FactdClient implements AutoCloseable {
   }
 
   public Publisher createPublisher() {
-    Publisher publisher = new Publisher(cluster, asyncClient, options.timeout());
+    Publisher publisher = new Publisher(cluster, asyncClient, publishers, options.timeout());
     publishers.addPublisher(publisher);
     return publisher;
   }

@@ -35,6 +35,7 @@ public final class Publisher {
    * {@code publishNanos} is the time of the last replacement, with which the timeout starts again.
    */
   private record PendingValue(
+      CompletableFuture<WriteResponse> write,
       CompletableFuture<Void> completion,
       CompletableFuture<WriteResponse> result,
       AtomicLong publishNanos) {}
@@ -44,6 +45,7 @@ public final class Publisher {
 
   private final Cluster cluster;
   private final AsyncFactdClient client;
+  private final PublisherSet clientPublishers;
   private final Duration timeout;
 
   private final Map<CompletableFuture<WriteResponse>, PendingValue> valuesByWrite =
@@ -61,9 +63,11 @@ public final class Publisher {
   /** The sequence of {@link #lastFailure} at a thread's first value since its last flush. */
   private final ThreadLocal<@Nullable Long> startSequence = new ThreadLocal<>();
 
-  Publisher(Cluster cluster, AsyncFactdClient client, Duration timeout) {
+  Publisher(
+      Cluster cluster, AsyncFactdClient client, PublisherSet clientPublishers, Duration timeout) {
     this.cluster = cluster;
     this.client = client;
+    this.clientPublishers = clientPublishers;
     this.timeout = timeout;
     ExitFlusher.addPublisher(this);
   }
@@ -89,7 +93,7 @@ public final class Publisher {
     long nowNanos = System.nanoTime();
     PendingValue pending =
         new PendingValue(
-            new CompletableFuture<>(), new CompletableFuture<>(), new AtomicLong(nowNanos));
+            write, new CompletableFuture<>(), new CompletableFuture<>(), new AtomicLong(nowNanos));
     PendingValue replaced = valuesByWrite.putIfAbsent(write, pending);
     if (replaced != null) {
       replaced.publishNanos().set(nowNanos);
@@ -141,7 +145,7 @@ public final class Publisher {
    * Waits for every published value, then throws the first failure since the last flush. An unknown
    * outcome takes precedence over other failures. Every flush that is running then throws too, and
    * so does the next flush of each thread that had published. A value that is replaced during the
-   * wait, and is unfinished at the timeout, has an unknown outcome.
+   * wait or by another publisher, and is unfinished at the timeout, has an unknown outcome.
    */
   public void flush() {
     AtomicReference<@Nullable Throwable> flushFailure = new AtomicReference<>();
@@ -194,7 +198,7 @@ public final class Publisher {
     cluster.await(() -> Timers.completeAtTimeout(completion, timeout));
     while (!completion.isDone()) {
       for (PendingValue value : values) {
-        if (!value.completion().isDone() && value.publishNanos().get() - startNanos > 0) {
+        if (!value.completion().isDone() && isReplaced(value, startNanos)) {
           return false;
         }
       }
@@ -202,6 +206,19 @@ public final class Publisher {
       cluster.await(() -> Timers.completeAtTimeout(completion, REPLACEMENT_CHECK_INTERVAL));
     }
     return true;
+  }
+
+  /** Another publisher's replacement has that publisher's timeout, whenever it was made. */
+  private boolean isReplaced(PendingValue value, long startNanos) {
+    long publishNanos = value.publishNanos().get();
+    return publishNanos - startNanos > 0
+        || clientPublishers.hasPublishedAfter(value.write(), publishNanos);
+  }
+
+  @SuppressWarnings("UndefinedEquals") // The map compares identities.
+  boolean hasPublishedAfter(CompletableFuture<WriteResponse> write, long nanos) {
+    PendingValue value = valuesByWrite.get(write);
+    return value != null && value.publishNanos().get() - nanos > 0;
   }
 
   private void moveFailureToFlushes() {

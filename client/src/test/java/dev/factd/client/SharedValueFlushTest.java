@@ -1,15 +1,12 @@
 package dev.factd.client;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.factd.testsupport.OpenBugException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two publishers of one client publish one key, and the node answers no write. */
 class SharedValueFlushTest extends ClientTestBase {
@@ -24,9 +21,6 @@ class SharedValueFlushTest extends ClientTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the value takes the timeout of the publisher that replaces it",
-      withExceptions = OpenBugException.class)
   void flushEndsIfAnotherPublisherReplacesTheValue() {
     Publisher publisher;
     long startNanos;
@@ -42,7 +36,7 @@ class SharedValueFlushTest extends ClientTestBase {
     CompletableFuture<Boolean> flush = startFlush(publisher);
     boolean hasEnded = flush.completeOnTimeout(false, 2, TimeUnit.SECONDS).join();
 
-    assertBugIsFixed(() -> assertThat(hasEnded).isTrue());
+    assertThat(hasEnded).isTrue();
   }
 
   /** Returns a client with a timeout of an hour, whose next values of {@code rate} wait. */
