@@ -6,9 +6,9 @@ import java.util.Arrays;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -22,15 +22,31 @@ public final class NonBlockingLogStream extends OutputStream {
 
   private static final int DRAIN_TIMEOUT_SECONDS = 2;
 
+  // Each is bound only within the method that names it.
+  private static final ScopedValue<AtomicBoolean> IS_DROPPED = ScopedValue.newInstance();
+  private static final ScopedValue<Boolean> IGNORES_LIMIT = ScopedValue.newInstance();
+
   private final PrintStream output;
-  private final Semaphore freeBytes;
+  private final AtomicLong freeBytes;
   private final AtomicLong droppedLineCount = new AtomicLong();
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("log-writer").factory());
 
   NonBlockingLogStream(PrintStream output, int bufferBytes) {
     this.output = output;
-    this.freeBytes = new Semaphore(bufferBytes);
+    this.freeBytes = new AtomicLong(bufferBytes);
+  }
+
+  /** Runs {@code logger}, and returns false if a line of it was dropped. */
+  public static boolean tryLog(Runnable logger) {
+    AtomicBoolean isDropped = new AtomicBoolean();
+    ScopedValue.where(IS_DROPPED, isDropped).run(logger);
+    return !isDropped.get();
+  }
+
+  /** Runs {@code logger}, and keeps its lines even in a full buffer. The caller bounds them. */
+  public static void logBeyondLimit(Runnable logger) {
+    ScopedValue.where(IGNORES_LIMIT, true).run(logger);
   }
 
   @Override
@@ -40,7 +56,11 @@ public final class NonBlockingLogStream extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) {
-    if (!freeBytes.tryAcquire(length)) {
+    if (freeBytes.addAndGet(-length) < 0 && !IGNORES_LIMIT.isBound()) {
+      freeBytes.addAndGet(length);
+      if (IS_DROPPED.isBound()) {
+        IS_DROPPED.get().set(true);
+      }
       droppedLineCount.incrementAndGet();
       return;
     }
@@ -53,7 +73,7 @@ public final class NonBlockingLogStream extends OutputStream {
                 "Dropped " + precedingDropCount + " log lines, because standard error was blocked");
           }
           output.write(line, 0, length);
-          freeBytes.release(length);
+          freeBytes.addAndGet(length);
         });
   }
 

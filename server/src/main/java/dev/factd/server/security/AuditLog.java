@@ -5,10 +5,13 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
+import dev.factd.core.api.RequestException;
 import dev.factd.protocol.Change;
 import dev.factd.protocol.ChangeKeys;
+import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteResponse;
+import dev.factd.server.runtime.NonBlockingLogStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,11 +49,15 @@ final class AuditLog {
   static <R> CompletableFuture<R> logCall(
       Caller caller, Message request, Supplier<CompletableFuture<R>> call) {
     AuditLog log = new AuditLog(caller);
-    log.logRequest(request);
+    try {
+      log.logRequest(request);
+    } catch (RequestException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
     return log.logOutcome(call.get());
   }
 
-  /** Logs the administrative ones of {@code changes}. */
+  /** Logs the administrative ones of {@code changes}, or throws OVERLOADED. */
   void logChanges(List<Change> changes) {
     for (Change change : changes) {
       if (isAdministrative(change)) {
@@ -60,15 +67,17 @@ final class AuditLog {
   }
 
   private void logRequest(Message request) {
-    if (callNumber == 0) {
-      callNumber = LAST_CALL_NUMBER.incrementAndGet();
+    long number = callNumber != 0 ? callNumber : LAST_CALL_NUMBER.incrementAndGet();
+    String type = request.getDescriptorForType().getName();
+    String text =
+        sanitizeText(TextFormat.printer().emittingSingleLine(true).printToString(request));
+    if (!NonBlockingLogStream.tryLog(
+        () -> LOG.info("Call {} of token {}: {} {}", number, caller.name, type, text))) {
+      throw new RequestException(
+          ErrorCode.ERROR_CODE_OVERLOADED,
+          "the node cannot write its audit log, because its standard error is blocked");
     }
-    LOG.info(
-        "Call {} of token {}: {} {}",
-        callNumber,
-        caller.name,
-        request.getDescriptorForType().getName(),
-        sanitizeText(TextFormat.printer().emittingSingleLine(true).printToString(request)));
+    callNumber = number;
   }
 
   /** Logs how the call ends, if it has a line by then. */
@@ -76,17 +85,16 @@ final class AuditLog {
     return result.whenComplete(
         (response, failure) -> {
           if (callNumber != 0) {
-            LOG.info(
-                "Call {} of token {} {}",
-                callNumber,
-                caller.name,
-                failure == null
-                    ? describeResponse(response)
-                    : "failed: "
-                        + sanitizeText(
-                            String.valueOf(Throwables.getRootCause(failure).getMessage())));
+            String outcome =
+                failure == null ? describeResponse(response) : describeFailure(failure);
+            NonBlockingLogStream.logBeyondLimit(
+                () -> LOG.info("Call {} of token {} {}", callNumber, caller.name, outcome));
           }
         });
+  }
+
+  private static String describeFailure(Throwable failure) {
+    return "failed: " + sanitizeText(String.valueOf(Throwables.getRootCause(failure).getMessage()));
   }
 
   private static String describeResponse(Object response) {

@@ -52,7 +52,6 @@ import java.util.function.Supplier;
 public record AuthorizedNode(NodeApi node, Caller caller) {
   public CompletableFuture<WriteResponse> write(WriteRequest request, Cancellation cancellation) {
     AuditLog audit = new AuditLog(caller);
-    audit.logChanges(request.getChangesList());
     CompletableFuture<WriteResponse> result = submitWrite(request, cancellation, audit);
     // Any other write avoids the cost of a further stage of the future.
     return request.hasStage() || hasAdministrativeChange(request)
@@ -234,6 +233,7 @@ public record AuthorizedNode(NodeApi node, Caller caller) {
       WriteRequest request, Cancellation cancellation, AuditLog audit) {
     WriteRequest restricted;
     try {
+      audit.logChanges(request.getChangesList());
       restricted = caller.restrictWrite(request);
     } catch (RequestException denial) {
       return CompletableFuture.failedFuture(denial);

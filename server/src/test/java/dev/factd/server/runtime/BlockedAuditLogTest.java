@@ -1,6 +1,5 @@
 package dev.factd.server.runtime;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,13 +11,11 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
 import dev.factd.server.security.AuthorizedNode;
 import dev.factd.server.security.Caller;
-import dev.factd.testsupport.OpenBugException;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Administrative writes while nobody reads the node's standard error. */
 class BlockedAuditLogTest {
@@ -30,13 +27,10 @@ class BlockedAuditLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "audit lines are ordinary log lines, which a full buffer drops",
-      withExceptions = OpenBugException.class)
   void manyAppliedWritesHaveTheirAuditLines() {
     long unauditedCount = countUnauditedWrites(500);
 
-    assertBugIsFixed(() -> assertThat(unauditedCount).isZero());
+    assertThat(unauditedCount).isZero();
   }
 
   private static long countUnauditedWrites(int writeCount) {
