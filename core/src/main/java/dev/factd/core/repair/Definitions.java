@@ -113,7 +113,7 @@ public final class Definitions {
     if (row != null && row.isDeleted()) {
       return row.valueVersion() > baseRevision;
     }
-    if (term.evidence().hasDroppedTombstonesAfter(baseRevision)) {
+    if (term.evidence().mayHaveDroppedDeleteAfter(baseRevision, hash)) {
       throw new RequestException(
           ErrorCode.ERROR_CODE_REQUEST_EXPIRED,
           "base_revision " + baseRevision + " is older than the last sweep of tombstones");

@@ -29,6 +29,7 @@ public final class EvidenceTable {
   private final RevisionTimes times = new RevisionTimes();
   private volatile EvidenceRows rows = new EvidenceRows(0, 0, 0);
   private volatile long revision;
+  final FactDeletes factDeletes = new FactDeletes();
   private volatile long droppedThrough;
   private volatile long recoveryEpoch;
   private volatile long claimRevision;
@@ -58,6 +59,11 @@ public final class EvidenceTable {
   /** If so, the table no longer shows every delete that followed {@code revision}. */
   public boolean hasDroppedTombstonesAfter(long revision) {
     return revision < getDroppedThrough();
+  }
+
+  /** If not, the table shows any delete of the fact that followed {@code revision}. */
+  public boolean mayHaveDroppedDeleteAfter(long revision, long factHash) {
+    return hasDroppedTombstonesAfter(revision) && revision < factDeletes.getMaxRevision(factHash);
   }
 
   /**
@@ -261,6 +267,9 @@ public final class EvidenceTable {
   }
 
   void put(long hash, RootRecord record) {
+    if (record.isDeleted() && KeyHash.getKind(hash) == KeyHash.FACT) {
+      factDeletes.recordDelete(hash, record.version());
+    }
     rows.put(hash, record);
     recordChange(hash);
   }

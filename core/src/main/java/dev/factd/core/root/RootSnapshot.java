@@ -26,6 +26,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
       EvidenceRows rows,
       List<FeedEntry> unstableEntries) {
     void replaceState(RootState state) {
+      state.table.factDeletes.skipThrough(header.getRevision());
       state.table.getTimes().loadHeader(header);
       state.table.dropTombstones(header.getDroppedThrough());
       state.table.replaceRows(rows);

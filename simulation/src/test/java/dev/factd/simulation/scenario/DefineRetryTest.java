@@ -1,17 +1,17 @@
 package dev.factd.simulation.scenario;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.DefineResponse;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first attempt of a define is lost. Its retry must keep the base revision. */
 class DefineRetryTest {
@@ -19,23 +19,23 @@ class DefineRetryTest {
 
   @Test
   void retrySucceedsWithoutASweep() {
-    assertThat(retryDefine(false)).isCompleted();
+    assertThat(retryDefine(List.of(), false)).isCompleted();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after a sweep, the shard cannot tell whether the fact was deleted meanwhile",
-      withExceptions = OpenBugException.class)
   void retrySucceedsAfterASweepOfAnotherKey() {
-    CompletableFuture<DefineResponse> retry = retryDefine(true);
-
-    if (retry.isCompletedExceptionally()) {
-      assertThat(retry.exceptionNow()).hasMessageContaining("older than the last sweep");
-    }
-    assertBugIsFixed(() -> assertThat(retry).isCompleted());
+    assertThat(retryDefine(List.of("other"), false)).isCompleted();
   }
 
-  private static CompletableFuture<DefineResponse> retryDefine(boolean hasTombstone) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryIsRefusedAfterASweepOfItsOwnKey(boolean restartsFromSnapshot) {
+    assertThat(retryDefine(List.of("quote"), restartsFromSnapshot).exceptionNow())
+        .hasMessageContaining("older than the last sweep");
+  }
+
+  private static CompletableFuture<DefineResponse> retryDefine(
+      List<String> deletedKeys, boolean restartsFromSnapshot) {
     TestCluster context =
         new TestCluster(1, 1, NodeConfig.DEFAULT_OUTBOX_QUOTA_BYTES, SWEEP_INTERVAL_MILLIS);
     context.defineFact("other");
@@ -44,10 +44,15 @@ class DefineRetryTest {
         context.createDefineRequest(List.of("quote")).toBuilder()
             .setBaseRevision(baseRevision)
             .build();
-    if (hasTombstone) {
-      context.deleteFact("other");
-    }
+    deletedKeys.forEach(context::deleteFact);
     context.runFor(4L * SWEEP_INTERVAL_MILLIS);
+    if (restartsFromSnapshot) {
+      IntStream.range(0, 200).forEach(index -> context.putEvidence("unread", index));
+      IntStream.range(0, 3).forEach(context.cluster::crashNode);
+      IntStream.range(0, 3).forEach(context.cluster::startNode);
+      IntStream.range(0, 3).forEach(context::waitUntilReady);
+      context.runFor(5_000);
+    }
 
     CompletableFuture<DefineResponse> retry = context.getApi(0).define(request, Cancellation.NONE);
     context.waitUntil(retry::isDone);
