@@ -72,5 +72,4 @@ Old and empty disks need the rejoin rule, and are left to the whole-cluster simu
 ## Remaining
 
 - Heartbeats are sent for each group, not for each pair of loops. [raft-host.md](raft-host.md) has the idle cost of 1,024 replicas.
-- A removed node that missed its removal asks for pre-votes about twice a second until its replica is closed.
-- A leader steps down after one timeout without replies. Voters whose syncs all take longer than 10 s count as hung.
+- A leader steps down after one timeout without replies.

@@ -14,8 +14,8 @@ committed entry. It lacks only a vote, and a guarantee that the other voter does
 
 | Step | Who | What |
 | --- | --- | --- |
-| Offer | The survivor | Its heartbeat names its next term and the voter that is down, or has ignored its pre-votes for a second. |
-| Grant | The root leader | If that node is unresponsive or not ready, the layout records the survivor, the term and a serving replica, the *partner*. A shard has one pending grant at a time. |
+| Offer | The survivor | Its heartbeat names its next term and the voter that is down, [stores no entries](bugs/no-takeover-after-hung-disk.md), or has ignored its pre-votes for a second. |
+| Grant | The root leader | If that node is unresponsive or not ready, the layout records the survivor, the term and a serving replica, the *partner*. A shard has one pending grant at a time, whose [term may be raised](bugs/unused-grant-blocks-takeover.md). |
 | Takeover | The survivor | After a barrier, it leads that term without an election. Its first entry makes the partner the second voter. |
 | Settlement | The root leader | Once a leader of that term or a later one has committed, the layout keeps only that leader's term. |
 

@@ -129,6 +129,23 @@ inline change_members() {
   fi
 }
 
+/* Only the term that has started a change knows that no log has its final configuration. */
+inline withdraw_change() {
+  for (other : 1 .. newest_entry) {
+    /* A joint entry that follows another configuration is the start of a change. */
+    best = (!HAS(prefix[last_entry[node]], other) -> best
+            : (outgoing[other] == 0 -> 0 : (best == 0 -> other : best)))
+  }
+  if
+  :: (best != 0 && !HAS(prefix[committed_entry], last_entry[node])
+#ifndef NO_OWN_CHANGE_ONLY
+     && entry_term[best] == term[node]
+#endif
+     ) -> append_entry(outgoing[last_entry[node]], 0)
+  :: else
+  fi
+}
+
 inline replicate_log() {
   select (other : 0 .. NODE_COUNT - 1);
   if
@@ -174,6 +191,16 @@ inline grant_takeover() {
   grant_count++;
   is_pending = true;
   survivor = node; partner = other; grant_term = term[node] + 1; grant_entry = settled_entry
+}
+
+/* A later offer of the same survivor raises the term of its pending grant. */
+inline raise_grant() {
+  grant_count++;
+#ifdef NO_SAME_PARTNER
+  select (other : 0 .. NODE_COUNT - 1);
+  partner = other;
+#endif
+  grant_term = term[node] + 1
 }
 
 /* The survivor may have read the layout before the grant ended. */
@@ -445,6 +472,8 @@ end:
           append_entry(voters[last_entry[node]], outgoing[last_entry[node]])
        :: newest_entry <= MAX_ENTRY && HAS(leaders, node) &&
           HAS(prefix[committed_entry], last_entry[node]) -> change_members()
+       :: newest_entry <= MAX_ENTRY && HAS(leaders, node) && outgoing[last_entry[node]] != 0 ->
+          withdraw_change()
        :: HAS(leaders, node) -> replicate_log()
        :: HAS(leaders, node) -> commit_log()
        :: restart_count < MAX_RESTART ->
@@ -462,6 +491,8 @@ end:
           && !is_pending
 #endif
           ) -> grant_takeover()
+       :: grant_count < MAX_GRANT && is_pending && node == survivor && term[node] >= grant_term ->
+          raise_grant()
        :: newest_entry <= MAX_ENTRY && node == survivor && term[node] < grant_term -> take_over()
        :: HAS(leaders, node) -> leaders = leaders & ~BIT(node)
        :: is_pending && entry_term[committed_entry] >= grant_term ->

@@ -9,7 +9,7 @@ degraded if that exceeds three times the cluster's median by 30 points. Nodes th
 
 **Option not taken.** The run-queue delay of the node's loop rises with its own load and falls after a handover, so the node would flap.
 
-**Limits.** It does not see the neighbours of a container that has a CPU limit. An earlier version without the average was measured on six
+**Limits.** An earlier version without the average was measured on six
 servers, and degraded the node after 2 s. This version has only unit tests, because it needs separate machines.
 
 **Cost.** One more field in heartbeats, and a regular reading of the machine's CPU time. A node on a busy machine leads no shard, which loads the others.

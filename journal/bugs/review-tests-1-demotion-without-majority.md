@@ -11,6 +11,6 @@ the joint configuration without the stalled node, which needs the failed node fo
 
 **Same review.** A stall of all disks made all nodes unready, although each served reads. A stalled node is now unready only while some root voter is responsive.
 
-**Cost.** A dead node is not demoted while a remaining voter always has a disk operation older than 1 s. A node that fails in the last second before a demotion still blocks it until it returns.
+**Cost.** A dead node is not demoted while a remaining voter always has a disk operation older than 1 s. A node that fails in the last second before a demotion still blocks it until it returns. A [later fix](demotion-needs-a-failed-node.md) removed both costs.
 
 **Tests.** `DemotionTest.writesResumeAfterADiskStallDuringWhichAnotherNodeFailed`, `DemotionTest.nodesStayReadyWhileAllDisksAreStalled`.

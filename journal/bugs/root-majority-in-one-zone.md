@@ -20,7 +20,7 @@ balance could turn a, a, b into a, b, b, after which the cluster could lose neit
 other share only the third replicas.
 
 A third tester (a model) showed a further cost. With the zones a, b, c and a, the root group has two voters for ten minutes after b fails. If c then fails, the cluster stops, also after b returns, where 0.6.0 continued.
-The fix stays, because the alternative loses acknowledged writes with one zone. A takeover for the root group would end that outage.
+[Witnesses](silent-root-voter-not-replaced.md) have ended that outage.
 
 **What remains.**
 
@@ -29,4 +29,4 @@ The fix stays, because the alternative loses acknowledged writes with one zone. 
 - A raise from one replica to three places them on the nodes that exist.
 - A root leader of 0.6.0 raises the count again, until the upgrade has reached it.
 
-**Tests.** `FailureDomainTest` and `LayoutPlannerTest.replacementOfASilentVoterGivesNoZoneAMajority`. `LayoutPlannerTest` and the simulation's convergence check demanded five voters for any five nodes, and now compute the count from the labels.
+**Tests.** `FailureDomainTest` and `LayoutPlannerTest.replacementOfASilentVoterLetsNoZoneCommitAlone`. `LayoutPlannerTest` and the simulation's convergence check demanded five voters for any five nodes, and now compute the count from the labels.

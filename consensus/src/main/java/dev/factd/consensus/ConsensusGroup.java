@@ -1,6 +1,7 @@
 package dev.factd.consensus;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ public interface ConsensusGroup {
   /** Returns the last index, of any entry or snapshot, that was handed to the state machine. */
   long getAppliedIndex();
 
+  /** Returns for how long this leader has had entries to commit, and has committed none, or 0. */
+  long getCommitWaitSeconds();
+
   /** Returns what recovery waits for, or an empty string if the replica has caught up. */
   String describeRecovery();
 
@@ -64,6 +68,12 @@ public interface ConsensusGroup {
   void changeMembers(Members target);
 
   /**
+   * Makes this replica, as a leader, commit only entries that one of {@code nodeIds} has stored
+   * too. It has no effect while none of them is a member. The caller repeats the call.
+   */
+  void setWitnesses(Set<Integer> nodeIds);
+
+  /**
    * Returns the voters, as last reported through {@link StateMachine#onMembersChange}, that the
    * latest configuration in the log omits. That configuration applies before it is committed.
    */
@@ -75,7 +85,7 @@ public interface ConsensusGroup {
    */
   void reportEmptyNode(int nodeId);
 
-  /** Returns null unless this replica is one of two voters, and gets no vote from the other. */
+  /** Returns null unless this replica is one of two voters, and cannot commit with the other. */
   Takeover.@Nullable Offer findTakeoverOffer();
 
   /**

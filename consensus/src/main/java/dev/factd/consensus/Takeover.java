@@ -6,8 +6,8 @@ package dev.factd.consensus;
  * voter's vote: the survivor leads {@code term}, with {@code partnerId} as the second voter. See
  * journal/takeover.md.
  *
- * @param term the term that the pending grant is for, or 0. No further grant follows until a leader
- *     of this term or a later one has committed an entry.
+ * @param term the term that the pending grant is for, or 0. It may be raised. The survivor and the
+ *     partner stay until a leader of this term or a later one has committed an entry.
  * @param stableTerm the term of that leader for the last grant that has ended, or 0
  */
 public record Takeover(long term, int survivorId, int partnerId, long stableTerm) {

@@ -59,6 +59,11 @@ final class GroupNetwork implements ReplicaNetwork {
             .orElse(0));
   }
 
+  @Override
+  public boolean canCarryEntries(int nodeId) {
+    return transport.isBulkLaneConnected(nodeId);
+  }
+
   /** Every request depends on the root group, so that keeps the shortest interval. */
   @Override
   public int getQueryIntervalFactor() {

@@ -10,8 +10,8 @@ import dev.factd.consensus.Members;
 import dev.factd.consensus.raft.RaftMessage.AppendReply;
 import dev.factd.consensus.raft.RaftMessage.AppendRequest;
 import dev.factd.consensus.raft.RaftMessage.Heartbeat;
-import dev.factd.consensus.raft.RaftMessage.HeartbeatReply;
 import dev.factd.consensus.raft.RaftMessage.VoteRequest;
+import dev.factd.consensus.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -191,7 +191,7 @@ class MembershipTest {
     frames.holdFrames(
         frame ->
             switch (frame.message()) {
-              case AppendReply _, HeartbeatReply _ -> frame.senderId() == 0;
+              case AppendReply _ -> frame.senderId() == 0;
               case VoteRequest _ -> frame.senderId() == 1;
               case AppendRequest _, Heartbeat _ ->
                   hasSingleVoterEntry(frame)
@@ -199,6 +199,10 @@ class MembershipTest {
               default -> false;
             });
     cluster.getNode(1).group().changeMembers(new Members(List.of(1), List.of()));
+    // A leader that steps down by itself withdraws its change.
+    await().until(() -> !cluster.getNode(0).group().listOutgoingVoters().isEmpty());
+    TestCluster.Running successor = cluster.getNode(0);
+    successor.node().loop.execute(((Replica) successor.group())::startElection);
     await()
         .until(
             () ->

@@ -18,6 +18,10 @@ final class BulkFailures {
   /** A node that was paused sees the closed connections within this time. */
   private static final long INTERRUPTION_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The lanes of a link reconnect within this time of each other. */
+  private static final long MAX_DISCONNECTION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private OptionalLong disconnectionNanos = OptionalLong.empty();
   private int failureCount;
   private long retryNanos;
   private OptionalLong interruptionNanos = OptionalLong.empty();
@@ -44,11 +48,20 @@ final class BulkFailures {
     failureCount = 0;
   }
 
+  /** {@code isDisconnected} is whether the bulk lane is down although the control lane is up. */
+  synchronized void recordConnection(boolean isDisconnected, long nowNanos) {
+    disconnectionNanos =
+        isDisconnected
+            ? OptionalLong.of(disconnectionNanos.orElse(nowNanos))
+            : OptionalLong.empty();
+  }
+
   synchronized boolean hasFailure() {
     return failureCount > 0;
   }
 
   synchronized boolean isFailing(long nowNanos) {
-    return failureCount >= MIN_FAILURE_COUNT && nowNanos - retryNanos < 0;
+    return (failureCount >= MIN_FAILURE_COUNT && nowNanos - retryNanos < 0)
+        || nowNanos - disconnectionNanos.orElse(nowNanos) >= MAX_DISCONNECTION_NANOS;
   }
 }

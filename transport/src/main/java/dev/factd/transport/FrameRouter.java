@@ -80,6 +80,11 @@ final class FrameRouter implements RouteTable.Links {
     tickNanos = now;
     for (Peer peer : peers.getPeers()) {
       BulkFailures failures = peer.getBulkFailures();
+      failures.recordConnection(
+          !wasPaused
+              && peer.getLink(Lane.CONTROL).isConnected()
+              && !peers.isBulkLaneConnected(peer.getNodeId()),
+          now);
       if (wasPaused || (failures.hasFailure() && routes.isSilent(peer.getNodeId()))) {
         failures.recordInterruption(now);
       }
@@ -123,6 +128,10 @@ final class FrameRouter implements RouteTable.Links {
         .filter(id -> routes.getNextHop(id) != id)
         .sorted()
         .toList();
+  }
+
+  boolean isBulkLaneConnected(int targetId) {
+    return peers.isBulkLaneConnected(routes.getNextHop(targetId));
   }
 
   boolean isSilent(int targetId) {
@@ -182,7 +191,11 @@ final class FrameRouter implements RouteTable.Links {
       return;
     }
     if (envelope.targetId() != nodeId) {
-      if (envelope.originId() == senderId && !isRelayDisabled) {
+      // A forwarded probe would select a route that carries no entries.
+      boolean isUsable =
+          envelope.frame().channel() != Frame.PROBE_CHANNEL
+              || peers.isBulkLaneConnected(envelope.targetId());
+      if (envelope.originId() == senderId && !isRelayDisabled && isUsable) {
         sendOnLink(envelope.targetId(), hello.lane(), frame);
       }
     } else if (clusterUid.isAdmitted(envelope.originId(), envelope.originClusterUid())
@@ -243,7 +256,8 @@ final class FrameRouter implements RouteTable.Links {
   @Override
   public boolean isPartlyBroken(int targetId) {
     Peer peer = peers.getPeer(targetId);
-    return peer != null && peer.getBulkFailures().isFailing(System.nanoTime());
+    return peer != null
+        && (!peer.isConnected() || peer.getBulkFailures().isFailing(System.nanoTime()));
   }
 
   @Override

@@ -38,6 +38,9 @@ final class InboundConnection extends Connection {
     } else if (hello.lane() == Lane.BARRIER) {
       moveToLoop(channel, transport.barrierLoop(), hello);
     } else {
+      if (hello.lane() == Lane.BULK) {
+        peers.countBulkConnection(hello.senderId(), channel);
+      }
       completeHandshake(channel, hello);
     }
   }

@@ -95,6 +95,10 @@ final class OutboundLink {
     inboundChannel.closeFuture().addListener(_ -> sharedSession.compareAndSet(shared, null));
   }
 
+  boolean isConnected() {
+    return session != null;
+  }
+
   boolean isConnectedToProcess(UUID processId) {
     Session own = session;
     return own != null && own.processId.equals(processId);

@@ -23,6 +23,7 @@ final class PeerTable {
   private final Map<Integer, Integer> inboundConnectionCounts = new HashMap<>();
   private final Map<Integer, InetSocketAddress> configuredAddresses = new HashMap<>();
   private final AtomicInteger groupConnectionCount = new AtomicInteger();
+  private final Map<Integer, Integer> inboundBulkCounts = new ConcurrentHashMap<>();
   private boolean isClosed;
   private volatile Set<Integer> configuredIds = Set.of();
 
@@ -41,6 +42,30 @@ final class PeerTable {
   boolean isConnected(int nodeId) {
     Peer peer = peers.get(nodeId);
     return peer != null && peer.isConnected();
+  }
+
+  /** Each node sends on a lane only while the connection that it has opened for that is up. */
+  boolean isBulkLaneConnected(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer != null
+        && peer.getLink(Lane.BULK).isConnected()
+        && inboundBulkCounts.getOrDefault(nodeId, 0) > 0;
+  }
+
+  /** Counts the configured nodes whose control lane works, and whose bulk lane does not. */
+  long countBulkFailures(long nowNanos) {
+    return peers.values().stream()
+        .filter(peer -> isConfigured(peer.getNodeId()) && peer.getLink(Lane.CONTROL).isConnected())
+        .filter(peer -> peer.getBulkFailures().isFailing(nowNanos))
+        .count();
+  }
+
+  void countBulkConnection(int nodeId, Channel acceptedChannel) {
+    inboundBulkCounts.merge(nodeId, 1, Integer::sum);
+    var _ =
+        acceptedChannel
+            .closeFuture()
+            .addListener(_ -> inboundBulkCounts.merge(nodeId, -1, Integer::sum));
   }
 
   /** Throws if the sender of {@code hello} is not recorded, and another process has its address. */

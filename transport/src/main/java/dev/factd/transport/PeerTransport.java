@@ -203,6 +203,11 @@ public final class PeerTransport implements Closeable {
     return router.isRouteConnected(nodeId);
   }
 
+  /** Returns whether the bulk lane to another node, or to its relay, works in both directions. */
+  public boolean isBulkLaneConnected(int nodeId) {
+    return router.isBulkLaneConnected(nodeId);
+  }
+
   /** See {@link RouteTable#isSilent}. I/O threads answer probes, so load does not cause silence. */
   public boolean isSilent(int nodeId) {
     return router.isSilent(nodeId);
@@ -214,11 +219,11 @@ public final class PeerTransport implements Closeable {
   }
 
   /**
-   * Returns whether the bulk lane alone keeps failing on the links to most other nodes, and to at
-   * least two. The fault is then most likely on this node's host, and no relay avoids it.
+   * Returns whether the bulk lane alone is down or keeps failing on the links to most other nodes,
+   * and to at least two. The fault is then most likely on this node's host, and no relay avoids it.
    */
   public boolean isLosingLargeFrames() {
-    long linkCount = peers.listConnectedIds().stream().filter(router::isPartlyBroken).count();
+    long linkCount = peers.countBulkFailures(System.nanoTime());
     return linkCount >= 2 && 2 * linkCount > peers.getConfiguredCount();
   }
 

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 final class PeerTransportTest {
@@ -396,6 +397,43 @@ final class PeerTransportTest {
                 return faultyNode.isLosingLargeFrames();
               });
     }
+  }
+
+  /** The proxy of node 2 closes the bulk connections, and accepts no new one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void bulkLaneThatCannotReconnectIsRelayedOrReported(int brokenLinkCount) throws Exception {
+    Map<Integer, String> addresses = new HashMap<>();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      addresses.put(nodeId, formatAddress(new TestNode(nodeId).port));
+    }
+    TestNode receiver = nodes.get(2);
+    try (SmallPacketProxy proxy = new SmallPacketProxy(receiver.port)) {
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        addresses.put(2, formatAddress(nodeId < brokenLinkCount ? proxy.getPort() : receiver.port));
+        nodes.get(nodeId).transport.setPeerAddresses(addresses);
+      }
+      nodes.subList(0, 2).forEach(node -> await().until(() -> node.events.contains("connected 2")));
+    }
+    PeerTransport sender = nodes.getFirst().transport;
+    byte[] payload = new byte[16 * SmallPacketProxy.MAX_READ_BYTES];
+
+    await()
+        .pollInterval(Duration.ofMillis(10))
+        .atMost(Duration.ofSeconds(30))
+        .until(
+            () -> {
+              receiver.transport.send(0, Lane.CONTROL, CHANNEL, new byte[0]);
+              nodes
+                  .subList(0, brokenLinkCount)
+                  .forEach(node -> node.transport.send(2, Lane.BULK, CHANNEL, payload));
+              return brokenLinkCount == 1
+                  ? !receiver.messages.isEmpty()
+                  : receiver.transport.isLosingLargeFrames();
+            });
+
+    await().until(() -> sender.isBulkLaneConnected(2) == (brokenLinkCount == 1));
+    await().until(() -> receiver.transport.isBulkLaneConnected(1) == (brokenLinkCount == 1));
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.factd.protocol.Topology;
 import dev.factd.server.http.ProtoJson;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
 
 /** Names whatever blocks progress. */
 final class Problems {
+  private static final int MAX_COMMIT_SECONDS = 2;
+
   private Problems() {}
 
   static List<String> findProblems(ClusterSummary summary) {
@@ -142,17 +145,34 @@ final class Problems {
               + " is degraded, and hands over its leaderships: "
               + ProtoJson.formatEnum(status.getDegradation().getValueDescriptor()));
     }
-    Map<String, List<String>> groupsByDetail = new TreeMap<>();
-    addRecovery(groupsByDetail, "the root group", status.getRoot());
+    Map<String, ReplicaStatus> replicasByGroup = new LinkedHashMap<>();
+    replicasByGroup.put("the root group", status.getRoot());
     for (ShardStatus shard : status.getShardsList()) {
-      addRecovery(groupsByDetail, "shard " + shard.getShard(), shard.getReplica());
+      replicasByGroup.put("shard " + shard.getShard(), shard.getReplica());
     }
+    addBlockedCommits(problems, node, replicasByGroup);
+    Map<String, List<String>> groupsByDetail = new TreeMap<>();
+    replicasByGroup.forEach((group, replica) -> addRecovery(groupsByDetail, group, replica));
     groupsByDetail.forEach(
         (detail, groups) ->
             problems.add(node + " is recovering in " + String.join(", ", groups) + ": " + detail));
     if (groupsByDetail.isEmpty() && !status.getIsReady()) {
       problems.add(
           node + " is not ready: it is catching up, or reaches no majority of root voters.");
+    }
+  }
+
+  private static void addBlockedCommits(
+      List<String> problems, String node, Map<String, ReplicaStatus> replicasByGroup) {
+    List<String> groups =
+        replicasByGroup.entrySet().stream()
+            .filter(entry -> entry.getValue().getCommitWaitSeconds() >= MAX_COMMIT_SECONDS)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!groups.isEmpty()) {
+      problems.add(
+          "%s has committed nothing in %s for %s s or more, because too few replicas store its entries. Check their nodes, disks and links."
+              .formatted(node, String.join(", ", groups), MAX_COMMIT_SECONDS));
     }
   }
 

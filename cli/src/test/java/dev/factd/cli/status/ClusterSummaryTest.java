@@ -57,6 +57,19 @@ class ClusterSummaryTest {
   }
 
   @Test
+  void leaderThatCommitsNothingIsAProblem() throws IOException {
+    String status =
+        """
+        is_ready: true root { is_leader: true commit_wait_seconds: 2 } topology { shards {} }
+        shards { replica { commit_wait_seconds: 1 } leader {} }
+        """;
+    assertThat(Problems.findProblems(new ClusterSummary(List.of(parseReport(0, status)))))
+        .singleElement()
+        .asString()
+        .startsWith("Node 0 has committed nothing in the root group for");
+  }
+
+  @Test
   void twoRootLeadersAreAProblem() throws IOException {
     ClusterSummary summary =
         new ClusterSummary(List.of(parseReport(0, ROOT_LEADER), parseReport(2, ROOT_LEADER)));

@@ -160,10 +160,10 @@ final class Election {
   }
 
   /**
-   * Returns the entry that a candidate's log must reach, normally the last one. A removed voter
-   * does not campaign, but a candidate in the joint configuration may need its vote. The joint
-   * entry then suffices: any later commit has a majority of the new voters, which the candidate
-   * needs too.
+   * Returns the entry that a candidate's log must reach, normally the last one. A replica that is
+   * removed, or whose promotion is withdrawn, does not campaign, but a candidate in the joint
+   * configuration may need its vote. The joint entry then suffices: any later commit has a majority
+   * of the remaining voters, which the candidate needs too.
    */
   private LogPosition findRequiredEntry() {
     RaftLog log = state.log;
@@ -171,7 +171,8 @@ final class Election {
     Map.Entry<Long, Membership> previous = memberships.lowerEntry(memberships.lastKey());
     if (previous != null
         && !state.isVoter(nodeId)
-        && previous.getValue().previousVoters().contains(nodeId)) {
+        && !previous.getValue().previousVoters().isEmpty()
+        && previous.getValue().listAllVoters().contains(nodeId)) {
       return log.getPosition(Math.max(previous.getKey(), log.getBaseIndex()));
     }
     return log.getLastPosition();

@@ -17,9 +17,6 @@ final class ElectionTimer {
   private static final int MAX_DOUBLING_COUNT = 5;
   private static final int QUICK_PRE_VOTE_COUNT = 3;
 
-  /** The timeouts that the other voters get to elect a leader after {@link #suspendCampaigns}. */
-  private static final int SUSPENSION_TIMEOUT_COUNT = 10;
-
   private final RaftState state;
   private final Timers timers;
   private final SplittableRandom random;
@@ -133,8 +130,8 @@ final class ElectionTimer {
     deadlineNanos = Math.min(deadlineNanos, timers.getNanos() + delayNanos);
   }
 
-  void suspendCampaigns() {
-    postponeCampaign(SUSPENSION_TIMEOUT_COUNT * timers.getTimeoutNanos());
+  void suspendCampaigns(int timeoutCount) {
+    postponeCampaign(timeoutCount * timers.getTimeoutNanos());
   }
 
   /** A hash without collisions, so that no node wins the ties of all its groups. */

@@ -25,7 +25,10 @@ final class Forwarding {
   /** Returns the voter that should serve the member, or {@link RaftCore#NO_NODE} for the leader. */
   static int findForwarderId(RaftState state, Leader leader, int memberId) {
     // A member that a change removes gets nothing after its commit.
-    if (!isUsed(state) || state.isVoter(memberId) || !leader.mayChangeMembers()) {
+    if (!isUsed(state)
+        || state.isVoter(memberId)
+        || state.witnessIds.contains(memberId)
+        || !leader.mayChangeMembers()) {
       return RaftCore.NO_NODE;
     }
     List<Integer> voters = state.getMembership().members().voters();

@@ -27,6 +27,7 @@ final class Leader {
   private final long termStartIndex;
   private long nextSequence;
   private long appendedBytes;
+  private long commitWaitStartNanos = Timers.NEVER;
 
   /** {@code membership} becomes the first entry of the term. */
   Leader(RaftState state, Membership membership) {
@@ -83,6 +84,25 @@ final class Leader {
     appendMembership(new Membership(next, voters.equals(next.voters()) ? List.of() : voters));
   }
 
+  /**
+   * Returns whether this term has started a change of voters that is still uncommitted. No log then
+   * has the final configuration, so every quorum includes a majority of the previous voters. The
+   * joint configuration of an earlier term gives no such guarantee.
+   */
+  boolean mayWithdrawChange() {
+    return !state.getMembership().previousVoters().isEmpty()
+        && log.configurations.getLastIndex() > termStartIndex;
+  }
+
+  /** Returns to the previous voters. Requires {@link #mayWithdrawChange}. */
+  void withdrawChange() {
+    appendMembership(new Membership(state.getMembership().getEffectiveMembers(), List.of()));
+  }
+
+  long getCommitWaitNanos() {
+    return Math.max(0, state.timers.getNanos() - commitWaitStartNanos);
+  }
+
   private void appendMembership(Membership membership) {
     log.appendEntry(new Entry(state.getTerm(), log.getLastIndex() + 1, null, membership));
     appendedBytes += ConsensusGroup.LEARNER_BATCH_BYTES; // Learners get the entry at once.
@@ -105,9 +125,13 @@ final class Leader {
   /** Commits what a majority has stored, and sends what is due. */
   void advanceReplication() {
     Membership membership = state.getMembership();
+    long previousCommitIndex = log.getCommitIndex();
     long majorityIndex = findMajorityIndex(membership.members().voters());
     if (!membership.previousVoters().isEmpty()) {
       majorityIndex = Math.min(majorityIndex, findMajorityIndex(membership.previousVoters()));
+    }
+    if (!state.witnessIds.isEmpty()) {
+      majorityIndex = Math.min(majorityIndex, findWitnessedIndex());
     }
     // Callers bound the uncommitted bytes, so this bounds the memory of a leader with a slow disk.
     if (log.hasUnsyncedBytesAbove(state.config.cacheBytes())) {
@@ -120,6 +144,11 @@ final class Leader {
       if (wasChanging && majorityIndex >= log.configurations.getLastIndex()) {
         onMembershipCommitted(membership);
       }
+    }
+    if (log.getCommitIndex() == log.getLastIndex()) {
+      commitWaitStartNanos = Timers.NEVER;
+    } else if (log.getCommitIndex() > previousCommitIndex || commitWaitStartNanos == Timers.NEVER) {
+      commitWaitStartNanos = state.timers.getNanos();
     }
     state.replicatedIndex = log.getCommitIndex();
     for (Replicator replicator : replicators.values()) {
@@ -148,6 +177,14 @@ final class Leader {
     }
     Arrays.sort(indexes);
     return indexes[(indexes.length - 1) / 2];
+  }
+
+  private long findWitnessedIndex() {
+    return state.witnessIds.stream()
+        .filter(id -> id == nodeId || replicators.containsKey(id))
+        .mapToLong(this::getStoredIndex)
+        .max()
+        .orElse(Long.MAX_VALUE);
   }
 
   private long getStoredIndex(int voterId) {

@@ -1,5 +1,6 @@
 package dev.factd.consensus.raft;
 
+import dev.factd.consensus.Members;
 import dev.factd.consensus.raft.RaftMessage.TimeoutNow;
 import dev.factd.consensus.raft.RaftState.Role;
 import java.util.HashMap;
@@ -10,6 +11,12 @@ import java.util.Map;
 final class LeadershipMonitor {
   /** The timeouts for which a node gets no transfer after one to it has failed. */
   private static final int TRANSFER_BACKOFF_TIMEOUT_COUNT = 10;
+
+  /** The timeouts that the other voters get to elect a leader after a loss of entries. */
+  private static final int ELECTION_TIMEOUT_COUNT = 10;
+
+  /** The timeouts that one of two voters waits for a takeover before it campaigns again. */
+  private static final int TAKEOVER_TIMEOUT_COUNT = 3;
 
   private final RaftState state;
   private final Timers timers;
@@ -24,6 +31,7 @@ final class LeadershipMonitor {
 
   private long quorumCheckDeadlineNanos;
   private long entryLossCount;
+  private long abandonedTerm = -1;
 
   LeadershipMonitor(RaftState state, Election election) {
     this.state = state;
@@ -35,12 +43,20 @@ final class LeadershipMonitor {
     return entryLossCount;
   }
 
+  /** Returns whether this replica has led its term until the only other voter stored nothing. */
+  boolean hasAbandonedTerm() {
+    return abandonedTerm == state.getTerm();
+  }
+
   /** No query of a restarted voter would find the entries of a leader that has removed itself. */
   boolean acceptsEntries() {
     return transferTerm != state.getTerm() && state.isVoter(state.config.nodeId());
   }
 
   void startTransfer(Leader leader, List<Integer> candidateIds) {
+    if (leader.mayWithdrawChange()) {
+      return; // A successor could not withdraw it.
+    }
     for (int candidateId : candidateIds) {
       if (transferTerm != state.getTerm()
           && state.getMembership().members().voters().contains(candidateId)
@@ -89,6 +105,13 @@ final class LeadershipMonitor {
 
   private void checkQuorum(Leader leader) {
     election.timer.onLeaderContact(false);
+    if (leader.mayWithdrawChange()
+        && !leader.hasMajority(
+            !state.isDiskHung(),
+            member -> !member.hasExceededStepDownTimeout() && member.isStoringEntries())) {
+      leader.withdrawChange();
+      return; // The next flush sends the entry, and checks the previous voters.
+    }
     if (!leader.hasMajority(true, member -> !member.hasExceededStepDownTimeout())) {
       state.becomeFollower();
     } else if (!leader.hasMajority(
@@ -96,8 +119,18 @@ final class LeadershipMonitor {
         // This replica has the longest log, so a successor must win without its vote.
         && leader.hasMajority(false, Replicator::isResponsive)) {
       entryLossCount++;
-      election.timer.suspendCampaigns();
+      election.timer.suspendCampaigns(ELECTION_TIMEOUT_COUNT);
+      state.becomeFollower();
+    } else if (!leader.hasMajority(true, Replicator::isStoringEntries) && hasTakeoverPartner()) {
+      abandonedTerm = state.getTerm();
+      election.timer.suspendCampaigns(TAKEOVER_TIMEOUT_COUNT);
       state.becomeFollower();
     }
+  }
+
+  /** Without one, no other leader could commit either. */
+  private boolean hasTakeoverPartner() {
+    Members members = state.getMembership().members();
+    return members.voters().size() == 2 && !state.downNodeIds.containsAll(members.learners());
   }
 }

@@ -24,6 +24,7 @@ import dev.factd.consensus.rejoin.ReplicaState;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftCore {
   public static final int NO_NODE = -1;
+
+  /** A log that lacks a committed entry wins no election. A leader's contact ends this wait. */
+  private static final int OUTDATED_LOG_TIMEOUT_COUNT = 600;
 
   private final RaftState state;
   private final RaftLog log;
@@ -98,8 +102,12 @@ public final class RaftCore {
       case AppendRequest request -> follower.handleAppend(senderId, request);
       case Heartbeat heartbeat -> follower.handleHeartbeat(senderId, heartbeat);
       case SnapshotOffer offer -> follower.handleOffer(senderId, offer);
-      case VoteRequest request -> election.handleRequest(senderId, request);
+      case VoteRequest request -> receiveVoteRequest(senderId, request);
       case CommitNotice notice when isFromLeader -> follower.learnCommit(notice.committed());
+      case CommitNotice notice
+          when notice.term() >= state.getTerm()
+              && !log.getLastPosition().isAtLeast(notice.committed()) ->
+          election.timer.suspendCampaigns(OUTDATED_LOG_TIMEOUT_COUNT);
       case TimeoutNow _ when isFromLeader -> election.campaign();
       case ForwardOrder order when isFromLeader -> Forwarding.handleOrder(state, order);
       case ForwardedAppend(int leaderId, AppendRequest request)
@@ -107,6 +115,14 @@ public final class RaftCore {
           follower.handleAppend(leaderId, request);
       case CommitNotice _, TimeoutNow _, ForwardOrder _, ForwardedAppend _ -> {}
       case VoteReply _, AppendReply _, HeartbeatReply _ -> receiveReply(senderId, message);
+    }
+  }
+
+  private void receiveVoteRequest(int senderId, VoteRequest request) {
+    election.handleRequest(senderId, request);
+    if (isLeader() && findReplicator(senderId) == null) {
+      // The sender has missed its removal, and gets no heartbeat that would end its requests.
+      state.sendMessage(senderId, new CommitNotice(getTerm(), getCommittedPosition()));
     }
   }
 
@@ -230,6 +246,16 @@ public final class RaftCore {
     state.memberRoundTripNanos = roundTripNanosFunction;
   }
 
+  /** Sets the test of whether entries to a member, and their acknowledgements, are connected. */
+  public void setConnectionTest(IntPredicate canCarryEntries) {
+    state.canCarryEntries = canCarryEntries;
+  }
+
+  /** See {@link ConsensusGroup#setWitnesses}. */
+  public void setWitnesses(Set<Integer> nodeIds) {
+    state.witnessIds = nodeIds;
+  }
+
   /**
    * Limits the committed entries that a lagging member keeps in this leader's memory: those in
    * flight to it, and those in the cache. Callers of {@link #propose} bound the uncommitted ones.
@@ -271,7 +297,10 @@ public final class RaftCore {
   public Takeover.@Nullable Offer findTakeoverOffer() {
     int otherId = election.timer.hasLiveLeader() ? NO_NODE : findOnlyOtherVoter();
     return otherId != NO_NODE
-            && (state.downNodeIds.contains(otherId) || election.timer.hasFailedPreVotes())
+            && (state.downNodeIds.contains(otherId)
+                || !state.canCarryEntries.test(otherId)
+                || election.timer.hasFailedPreVotes()
+                || monitor.hasAbandonedTerm())
             && !state.isDiskHung()
         ? new Takeover.Offer(getTerm() + 1, getLastPosition().term(), otherId)
         : null;
@@ -287,6 +316,7 @@ public final class RaftCore {
     if (takeover.survivorId() == nodeId
         && otherId != NO_NODE
         && otherId != takeover.partnerId()
+        && !state.downNodeIds.contains(takeover.partnerId())
         && getLastPosition().term() >= takeover.stableTerm()) {
       state.saveTerm(takeover.term(), nodeId);
       // A learner that had the entry before the partner would make a restarted survivor ask only
@@ -397,6 +427,12 @@ public final class RaftCore {
   /** Returns the configuration at {@code index}, which must not be compacted. */
   public Membership getMembership(long index) {
     return log.configurations.listFrom(index).firstEntry().getValue();
+  }
+
+  /** See {@link ConsensusGroup#getCommitWaitSeconds}. */
+  public long getCommitWaitNanos() {
+    Leader leader = findLeader();
+    return leader == null ? 0 : leader.getCommitWaitNanos();
   }
 
   /** Counts the leaderships that ended because a majority got the heartbeats, but no entries. */

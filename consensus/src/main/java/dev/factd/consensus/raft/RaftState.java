@@ -5,6 +5,7 @@ import dev.factd.consensus.rejoin.Membership;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -42,6 +43,12 @@ final class RaftState {
   /** See {@link RaftCore#setMemberRoundTrips}. */
   IntToLongFunction memberRoundTripNanos = _ -> 0;
 
+  /** See {@link RaftCore#setConnectionTest}. */
+  IntPredicate canCarryEntries = _ -> true;
+
+  /** See {@link RaftCore#setWitnesses}. */
+  Set<Integer> witnessIds = Set.of();
+
   private final ArrayDeque<QueuedMessage> queuedMessages = new ArrayDeque<>();
   private long term;
   private int votedFor;
@@ -51,6 +58,9 @@ final class RaftState {
   private long finishedSyncId;
   private long termSyncId;
   private long syncProgressNanos;
+
+  /** The longest recent wait for a sync. Each faster sync halves it. */
+  private long slowSyncNanos;
 
   RaftState(
       RaftConfig config,
@@ -116,7 +126,12 @@ final class RaftState {
 
   boolean isDiskHung() {
     return finishedSyncId < requestedSyncId
-        && timers.getNanos() - syncProgressNanos > DISK_TIMEOUT_FACTOR * timers.getTimeoutNanos();
+        && timers.getNanos() - syncProgressNanos > getDiskTimeoutNanos();
+  }
+
+  /** A disk that finishes each sync, however slowly, does not count as hung after the first. */
+  long getDiskTimeoutNanos() {
+    return Math.max(DISK_TIMEOUT_FACTOR * timers.getTimeoutNanos(), 2 * slowSyncNanos);
   }
 
   /** Sends {@code message} once the term and the vote are durable. */
@@ -139,6 +154,7 @@ final class RaftState {
 
   void onSynced(long syncId) {
     finishedSyncId = Math.max(finishedSyncId, syncId);
+    slowSyncNanos = Math.max(slowSyncNanos / 2, timers.getNanos() - syncProgressNanos);
     syncProgressNanos = timers.getNanos();
     log.onSynced(syncId);
   }

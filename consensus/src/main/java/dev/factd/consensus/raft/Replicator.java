@@ -22,8 +22,8 @@ import java.util.Objects;
 final class Replicator {
   private static final long LEARNER_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
-  /** After this many losses without progress, the link is taken to drop all entries. */
-  private static final int MAX_LOSS_COUNT = 3;
+  /** The timeouts by which a learner's acknowledgements may lag at its promotion. */
+  private static final int MAX_PROMOTION_LAG_TIMEOUT_COUNT = 5;
 
   /** The timeouts for which a learner gets its entries directly after forwarded ones were lost. */
   private static final int FORWARDING_BACKOFF_TIMEOUT_COUNT = 2;
@@ -38,6 +38,7 @@ final class Replicator {
   private final Leader leader;
   private final SendWindow window = new SendWindow();
   private final StallMargin stallMargin;
+  private final StorageProgress progress;
 
   // Invariant: matchIndex < nextIndex <= log.getLastIndex() + 1.
   private long matchIndex;
@@ -71,8 +72,9 @@ final class Replicator {
   private long lastRequestNanos;
   private long lastHeartbeatNanos;
   private long unansweredSinceNanos = Timers.NEVER;
-  private int lossCount;
-  private long firstLossNanos;
+
+  /** How long the last acknowledged request has taken. */
+  private long acknowledgementNanos;
 
   /** Assumes that the member has all entries but the last. */
   Replicator(int nodeId, RaftState state, Leader leader) {
@@ -82,6 +84,7 @@ final class Replicator {
     log = state.log;
     timers = state.timers;
     stallMargin = new StallMargin(timers);
+    progress = new StorageProgress(state);
     nextIndex = log.getLastIndex();
     minSequence = leader.takeSequence();
     lastHeartbeatNanos = timers.getNanos();
@@ -103,16 +106,23 @@ final class Replicator {
 
   /** Returns whether the member stores entries promptly, and lacks at most the newest ones. */
   boolean isCaughtUp() {
-    // The timeout covers only the round trips to the voters.
-    long roundTripNanos =
-        state.isVoter(nodeId) ? 0 : state.memberRoundTripNanos.applyAsLong(nodeId);
+    // A voter must finish a transfer within the timeout, which covers its round trip. A learner
+    // need only keep up, even if it is distant or its syncs are slow.
+    long marginNanos =
+        state.isVoter(nodeId)
+            ? 0
+            : state.memberRoundTripNanos.applyAsLong(nodeId)
+                + Math.min(
+                    acknowledgementNanos,
+                    MAX_PROMOTION_LAG_TIMEOUT_COUNT * timers.getTimeoutNanos());
     return isResponsive()
         && !state.downNodeIds.contains(nodeId)
+        && state.canCarryEntries.test(nodeId)
         && !isProbing
         && matchIndex >= log.configurations.getLastIndex()
         && (nextIndex > log.getCommitIndex() || fullBatchBytes > 0)
         && timers.getNanos() - window.getOldestSentNanos()
-            < timers.getTimeoutNanos() / 2 + roundTripNanos;
+            < timers.getTimeoutNanos() / 2 + marginNanos;
   }
 
   /** Returns whether the member has recently reported a log that ends before the snapshot. */
@@ -129,8 +139,11 @@ final class Replicator {
   }
 
   boolean isLosingEntries() {
-    return lossCount >= MAX_LOSS_COUNT
-        && timers.getNanos() - firstLossNanos >= timers.getTimeoutNanos();
+    return progress.isLosingEntries();
+  }
+
+  boolean isStoringEntries() {
+    return !progress.isLosingEntries() && !progress.isDiskHung();
   }
 
   private void recordAnswer() {
@@ -151,8 +164,9 @@ final class Replicator {
       if (reply.position().index() > matchIndex) {
         matchIndex = reply.position().index();
         nextIndex = Math.max(nextIndex, matchIndex + 1);
+        acknowledgementNanos = Math.max(0, timers.getNanos() - window.getOldestSentNanos());
         window.releaseThrough(matchIndex);
-        lossCount = 0;
+        progress.recordAcknowledgement();
         postponeProbe();
       }
     }
@@ -160,6 +174,9 @@ final class Replicator {
 
   void handleReply(HeartbeatReply reply) {
     recordAnswer();
+    progress.recordHeartbeatReply(
+        state.canCarryEntries.test(nodeId),
+        reply.lastEntry().index() > matchIndex && log.containsPosition(reply.lastEntry()));
     SnapshotInfo snapshot = log.getSnapshot();
     if (snapshot != null && reply.lastEntry().index() < snapshot.position().index()) {
       catchUpDeadlineNanos = timers.getNanos() + CATCH_UP_TIMEOUT_COUNT * timers.getTimeoutNanos();
@@ -183,8 +200,8 @@ final class Replicator {
   }
 
   private void restartAfter(long index) {
-    if (window.getByteCount() > 0 && lossCount++ == 0) {
-      firstLossNanos = timers.getNanos();
+    if (window.getByteCount() > 0) {
+      progress.recordLoss(window.getOldestSentNanos());
     }
     if (forwarderId != RaftCore.NO_NODE && window.getByteCount() > 0) {
       forwardingBackoffNanos =

@@ -199,6 +199,12 @@ public final class Replica implements ConsensusGroup {
   }
 
   @Override
+  public long getCommitWaitSeconds() {
+    ReplicaDriver current = findDriver();
+    return current == null ? 0 : current.getCommitWaitSeconds();
+  }
+
+  @Override
   public String describeRecovery() {
     ReplicaDriver current = findDriver();
     if (current == null) {
@@ -223,6 +229,14 @@ public final class Replica implements ConsensusGroup {
   public void changeMembers(Members target) {
     target.checkIsValid();
     submitInput(current -> current.changeMembers(target));
+  }
+
+  @Override
+  public void setWitnesses(Set<Integer> nodeIds) {
+    ReplicaDriver current = findDriver();
+    if (current != null) {
+      current.witnessIds = nodeIds;
+    }
   }
 
   @Override

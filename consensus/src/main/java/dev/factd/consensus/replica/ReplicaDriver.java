@@ -35,6 +35,9 @@ final class ReplicaDriver implements RaftOutput {
   final MemberView members;
   final Applier applier;
 
+  /** Any thread may set it. The next flush applies it. */
+  volatile Set<Integer> witnessIds = Set.of();
+
   private final ReplicaHost host;
   private final ReplicaStorage storage;
   private final Snapshotter snapshotter;
@@ -44,6 +47,7 @@ final class ReplicaDriver implements RaftOutput {
 
   private volatile long term;
   private volatile Takeover.@Nullable Offer takeoverOffer;
+  private volatile long commitWaitSeconds;
   private volatile boolean isStopped;
   private boolean isFlushQueued;
   private boolean hasTimer;
@@ -78,6 +82,7 @@ final class ReplicaDriver implements RaftOutput {
             rejoin,
             host.loop().getNanoTime());
     core.setMemberRoundTrips(nodeId -> host.network().getRoundTripNanos(Set.of(nodeId)));
+    core.setConnectionTest(host.network()::canCarryEntries);
     members = new MemberView(core, stateMachine, options.knownMembers());
     applier =
         new Applier(core, stateMachine, members, host.listener(), this::queueCall, () -> isStopped);
@@ -123,6 +128,11 @@ final class ReplicaDriver implements RaftOutput {
   /** Any thread may call it. */
   Takeover.@Nullable Offer findTakeoverOffer() {
     return takeoverOffer;
+  }
+
+  /** Any thread may call it. */
+  long getCommitWaitSeconds() {
+    return commitWaitSeconds;
   }
 
   void followTakeover(Takeover takeover) {
@@ -174,6 +184,7 @@ final class ReplicaDriver implements RaftOutput {
     long nowNanos = host.loop().getNanoTime();
     core.advanceTime(nowNanos);
     updateLimits(nowNanos);
+    core.setWitnesses(witnessIds);
     // Other threads must count a configuration before this replica acknowledges it.
     members.publishChanges();
     long delayNanos = core.flush();
@@ -206,6 +217,10 @@ final class ReplicaDriver implements RaftOutput {
     Takeover.Offer offer = core.findTakeoverOffer();
     if (!Objects.equals(offer, takeoverOffer)) {
       takeoverOffer = offer;
+    }
+    long waitSeconds = TimeUnit.NANOSECONDS.toSeconds(core.getCommitWaitNanos());
+    if (waitSeconds != commitWaitSeconds) {
+      commitWaitSeconds = waitSeconds;
     }
     if (core.isLeader() && core.getTerm() != electedTerm) {
       electedTerm = core.getTerm();

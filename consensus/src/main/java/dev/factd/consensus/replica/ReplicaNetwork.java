@@ -21,6 +21,11 @@ public interface ReplicaNetwork {
   /** Returns the longest round trip to another of {@code nodeIds}, or 0 if none is known. */
   long getRoundTripNanos(Set<Integer> nodeIds);
 
+  /** Returns false while entries to a node, or their acknowledgements, have no connection. */
+  default boolean canCarryEntries(int nodeId) {
+    return true;
+  }
+
   /** Returns the factor by which a restarted replica prolongs the interval of its queries. */
   default int getQueryIntervalFactor() {
     return 1;

@@ -146,6 +146,42 @@ class ElectionTest {
     assertThat(group.listLeaderIds()).hasSize(1).doesNotContain(0);
   }
 
+  /** Entries and probes get lost until the connection's timeout of 4 s, and then only entries. */
+  @Test
+  void leaderWhoseLargePacketsAreLostIsReplacedBeforeASecondConnectionTimeout() {
+    group.dropFilter = envelope -> envelope.message() instanceof RaftMessage.AppendRequest;
+    group.proposeEntries(0, 1, 10);
+    group.runFor(4_000);
+    int firstIndex = group.sentMessages.size();
+    group.dropFilter =
+        envelope ->
+            envelope.senderId() == 0
+                && envelope.message() instanceof RaftMessage.AppendRequest
+                && group.sentMessages.stream()
+                    .skip(firstIndex)
+                    .anyMatch(
+                        sent -> sent.hasEntries() && sent.receiverId() == envelope.receiverId());
+
+    group.runFor(3_500);
+
+    assertThat(group.listLeaderIds()).hasSize(1).doesNotContain(0);
+  }
+
+  @Test
+  void votersWhoseSyncsAllTakeOverTenTimeoutsElectALeader() {
+    group.isolateNodes(0);
+    group.replicas.forEach(replica -> replica.isDiskPaused = true);
+
+    for (int syncCount = 0;
+        syncCount < 30 && group.getReplica(1).applied.term() == 1;
+        syncCount++) {
+      group.runFor(12_000);
+      group.replicas.forEach(replica -> replica.disk.completeWrites(Integer.MAX_VALUE));
+    }
+
+    assertThat(group.getReplica(1).applied.term()).isGreaterThan(1);
+  }
+
   @Test
   void leaderWhoseDiskHangsTransfersItsLeadership() {
     group.getReplica(0).isDiskPaused = true;

@@ -82,6 +82,82 @@ class MemberChangeTest {
   }
 
   @Test
+  void learnerWithSlowSyncsIsPromotedWhileEntriesArrive() {
+    group = TestGroup.startGroup(2, 1);
+    group.getReplica(1).isDiskPaused = true;
+
+    for (int syncCount = 0; syncCount < 5; syncCount++) {
+      group.getReplica(1).disk.completeWrites(Integer.MAX_VALUE);
+      group.proposeEntries(0, 1, 10);
+      group.runFor(1_500);
+      group.getCore(0).changeMembers(FIRST_TWO);
+    }
+
+    assertThat(group.getCore(0).getMembership().members()).isEqualTo(FIRST_TWO);
+  }
+
+  @Test
+  void demotionThatCannotCommitIsWithdrawn() {
+    group.dropFilter = _ -> true;
+    group.getCore(0).changeMembers(new Members(List.of(0, 1), List.of(2)));
+    group.runFor(5_000);
+
+    group.isolateNodes(1);
+    group.runFor(5_000);
+
+    assertThat(group.listLeaderIds()).containsExactly(0);
+    assertThat(group.getCore(2).getMembership().members()).isEqualTo(group.initialMembers);
+  }
+
+  /** The earlier leader may have committed the joint entry, and appended the final one. */
+  @Test
+  void inheritedChangeIsNotWithdrawn() {
+    group.dropFilter = envelope -> envelope.message() instanceof AppendReply;
+    group.getCore(0).changeMembers(FIRST_TWO);
+    group.runUntilIdle();
+    group.runElection(1);
+    assertThat(group.listLeaderIds()).containsExactly(1);
+
+    group.isolateNodes(1);
+    group.runFor(5_000);
+
+    assertThat(group.getCore(1).getMembership().previousVoters()).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void groupElectsALeaderIfOnlyTheLearnerHasTheWithdrawalOfItsPromotion() {
+    group = TestGroup.startGroup(4, 3);
+    group.dropFilter = envelope -> envelope.message() instanceof AppendReply;
+    group.getCore(0).changeMembers(new Members(List.of(0, 1, 2, 3), List.of()));
+    group.runUntilIdle();
+    group.isolateNodes(0, 3);
+    for (int stepCount = 0; group.getCore(0).isLeader(); stepCount++) {
+      assertThat(stepCount).isLessThan(50);
+      group.runFor(100);
+    }
+    assertThat(group.getCore(3).getMembership().members()).isEqualTo(group.initialMembers);
+
+    group.isolateNodes(0);
+    group.runFor(5_000);
+
+    assertThat(group.listLeaderIds()).hasSize(1).containsAnyOf(1, 2);
+  }
+
+  @Test
+  void voterThatHasMissedItsRemovalStopsAskingForVotes() {
+    group.isolateNodes(2);
+    group.getCore(0).changeMembers(FIRST_TWO);
+    group.runFor(5_000);
+    group.healNetwork();
+    group.runFor(1_000);
+
+    group.sentMessages.clear();
+    group.runFor(60_000);
+
+    assertThat(group.sentMessages).noneMatch(envelope -> envelope.senderId() == 2);
+  }
+
+  @Test
   void promotedLearnerVotesBeforeItLearnsOfItsPromotion() {
     group = TestGroup.startGroup(3, 2);
     group.isolateNodes(2);

@@ -34,7 +34,12 @@ final class TakeoverArbiter {
 
   private void receiveReport(int nodeId, Takeover.Offer offer, long leaderTerm) {
     Takeover record = group.takeover;
-    if (record.isPending()) {
+    if (record.isPending()
+        && offer != null
+        && nodeId == record.survivorId()
+        && offer.term() > record.term()) {
+      group.takeover = new Takeover(offer.term(), nodeId, record.partnerId(), record.stableTerm());
+    } else if (record.isPending()) {
       group.takeover = leaderTerm >= record.term() ? new Takeover(0, 0, 0, leaderTerm) : record;
     } else if (offer != null && offer.lastEntryTerm() >= record.stableTerm()) {
       layoutVoters.get().stream()

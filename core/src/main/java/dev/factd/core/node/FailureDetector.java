@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Grades nodes by how long they have been silent. A node whose disk hangs, or that keeps failing to
@@ -30,6 +31,10 @@ final class FailureDetector {
     long startNanos;
     boolean hasBeenReady;
     boolean isStopping;
+    long diskWaitNanos;
+
+    /** When a heartbeat last showed that the oldest disk operation had finished. */
+    @Nullable Long diskProgressNanos;
 
     /** Whether the previous run ended before it was ready. */
     boolean followsFailedStart;
@@ -67,6 +72,10 @@ final class FailureDetector {
         || nowNanos - run.startNanos > getUnreachableTimeoutNanos()) {
       long diskWaitNanos = TimeUnit.MICROSECONDS.toNanos(heartbeat.getHealth().getDiskWaitMicros());
       silenceStartNanos.put(nodeId, nowNanos - diskWaitNanos);
+      if (diskWaitNanos < run.diskWaitNanos) {
+        run.diskProgressNanos = nowNanos;
+      }
+      run.diskWaitNanos = diskWaitNanos;
     }
   }
 
@@ -130,7 +139,11 @@ final class FailureDetector {
   /** Returns whether the node has recently sent a heartbeat while its disk was not stalled. */
   boolean isResponsive(int nodeId) {
     long nowNanos = loop.getNanoTime();
-    return nowNanos - silenceStartNanos.getOrDefault(nodeId, nowNanos) <= UNRESPONSIVE_NANOS;
+    Run run = runs.get(nodeId);
+    return nowNanos - silenceStartNanos.getOrDefault(nodeId, nowNanos) <= UNRESPONSIVE_NANOS
+        || (run != null
+            && run.diskProgressNanos != null
+            && nowNanos - run.diskProgressNanos <= UNRESPONSIVE_NANOS);
   }
 
   NodeHealth getHealth(int nodeId) {

@@ -11,10 +11,13 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Measures this node's health, and hands over its leaderships while it is degraded or lacks their
- * indexes. Runs on the node loop.
+ * Measures this node's health, and hands over its leaderships while it is degraded, passes no
+ * barrier or lacks their indexes. Runs on the node loop.
  */
 final class HealthMonitor {
+  /** After barriers have failed for this long, they would have failed on other nodes too. */
+  private static final long BARRIER_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   final RoundTripMonitor roundTrips;
   final WorkerReachability workers;
 
@@ -23,7 +26,8 @@ final class HealthMonitor {
   private final MovingAverage syncWait = new MovingAverage();
   private final DegradationPolicy policy = new DegradationPolicy();
   private HealthReport report = HealthReport.getDefaultInstance();
-  private long diskWaitNanos;
+  private volatile long diskWaitNanos;
+  private long lastBarrierNanos;
 
   HealthMonitor(Member member, Environment environment, MessageRouter router) {
     this.member = member;
@@ -32,13 +36,17 @@ final class HealthMonitor {
         new RoundTripMonitor(
             member.getConfig().nodeId(), member.loop::getNanoTime, router::sendMessage);
     this.workers = new WorkerReachability(member.loop::getNanoTime);
+    this.lastBarrierNanos = member.loop.getNanoTime();
   }
 
   HealthReport getReport() {
     return report;
   }
 
-  /** Returns whether the disk has hung for so long that the other nodes demote this one. */
+  /**
+   * Returns whether the disk has hung for so long that the other nodes demote this one.
+   * Thread-safe.
+   */
   boolean isDiskStalled() {
     return diskWaitNanos > FailureDetector.UNREACHABLE_NANOS;
   }
@@ -69,7 +77,13 @@ final class HealthMonitor {
       environment.onDegradationChange(report);
     }
     new LeadershipHandover(member).transferUnindexedShards();
-    if (report.getDegradation() != Degradation.DEGRADATION_NONE) {
+    if (member.getBarrier().isHealthy()) {
+      lastBarrierNanos = member.loop.getNanoTime();
+    }
+    if (member.loop.getNanoTime() - lastBarrierNanos > BARRIER_OUTAGE_NANOS) {
+      // A leader without barriers commits no repair and changes no layout.
+      new LeadershipHandover(member).transferToHealthyNodes(/* canRepair= */ false);
+    } else if (report.getDegradation() != Degradation.DEGRADATION_NONE) {
       new LeadershipHandover(member)
           .transferToHealthyNodes(
               !isDiskStalled()

@@ -158,7 +158,9 @@ final class LayoutController {
         Maps.toMap(
             Layouts.listNodeIds(layout), id -> directory.getHeartbeat(id).getTakeoverReportsList()),
         demotions,
-        id -> directory.getHeartbeat(id).getIsReady(),
+        id ->
+            directory.getHeartbeat(id).getIsReady()
+                && !directory.getHeartbeat(id).getHealth().getHasLostEntries(),
         shard -> directory.getLeadership(LeaderDirectory.getGroupId(shard)) != null);
   }
 

@@ -15,6 +15,7 @@ import dev.factd.core.memory.MemoryAdmission;
 import dev.factd.core.notice.ConsumerRegistry;
 import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.RootWitnesses;
 import dev.factd.core.repair.input.InputCopies;
 import dev.factd.core.repair.input.InputFetcher;
 import dev.factd.core.repair.worker.CrashBackoff;
@@ -76,6 +77,7 @@ final class Member implements ShardHost, RootListener {
   private final Environment environment;
   private final FailureDetector failureDetector;
   private final VoterStatus voterStatus;
+  private final RootWitnesses witnesses = new RootWitnesses();
   private final DirectoryAdmission admission;
   private final CoalescedTask announcement;
   private final List<Integer> shardsWithNewLeader = new ArrayList<>();
@@ -262,6 +264,9 @@ final class Member implements ShardHost, RootListener {
       memory.tick();
       root.selectRelay(config.nodeId(), environment.getRelayFanout());
       heartbeats.sendPeriodicHeartbeat();
+      if (root.isOpen()) {
+        root.getGroup().setWitnesses(witnesses.getWitnessIds(layout));
+      }
       controller.tick();
       diskTrusts.tick();
       replicas.advanceMoves(failureDetector.createDemotionPolicy(layout, layout.getReplicaCount()));

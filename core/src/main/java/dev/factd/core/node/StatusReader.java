@@ -12,12 +12,17 @@ import dev.factd.protocol.Release;
 import dev.factd.protocol.ReserveStopRequest;
 import dev.factd.protocol.ReserveStopResponse;
 import dev.factd.protocol.ShardInfo;
+import dev.factd.protocol.ShardStatus;
 import dev.factd.protocol.Topology;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** Describes the cluster and this node to clients. Thread-safe. */
 final class StatusReader {
+  private static final long SHARD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final Member member;
   private final Environment environment;
   private final StopReservations stopReservations = new StopReservations();
@@ -105,9 +110,28 @@ final class StatusReader {
         .toList();
   }
 
+  /**
+   * A stalled disk blocks a shard loop that writes notices, so the result then omits its shards.
+   */
+  private CompletableFuture<List<ShardStatus>> collectShardStatuses() {
+    List<CompletableFuture<ShardStatus>> statuses =
+        member.shards.getReplicas().stream().map(ShardReplica::getStatus).toList();
+    CompletableFuture<List<ShardStatus>> result = ClusterCalls.awaitAll(statuses);
+    Runnable omitBlockedShards =
+        () ->
+            result.complete(
+                statuses.stream()
+                    .filter(status -> status.state() == Future.State.SUCCESS)
+                    .map(Future::resultNow)
+                    .toList());
+    if (member.health.isDiskStalled()) {
+      member.loop.execute(() -> member.loop.schedule(SHARD_TIMEOUT_NANOS, omitBlockedShards));
+    }
+    return result;
+  }
+
   CompletableFuture<NodeStatus> getStatus() {
-    return ClusterCalls.awaitAll(
-            member.shards.getReplicas().stream().map(ShardReplica::getStatus).toList())
+    return collectShardStatuses()
         .thenApplyAsync(
             shards -> {
               NodeStatus.Builder status =

@@ -30,7 +30,7 @@ public record DemotionPolicy(
   public Members applyDemotions(
       Members desired, List<Integer> currentVoters, List<Integer> demotableIds) {
     int minimumQuorum = Math.min(getQuorum(replicaCount), getQuorum(currentVoters.size()));
-    // An appended demotion cannot be withdrawn, and the demoted node's return does not commit it.
+    // A change that cannot commit blocks the group until its leader withdraws it.
     boolean hasResponsiveQuorum =
         currentVoters.stream().filter(id -> !unresponsiveNodeIds.contains(id)).count()
             >= getQuorum(currentVoters.size());
@@ -42,7 +42,7 @@ public record DemotionPolicy(
                 id ->
                     currentVoters.contains(id)
                         ? hasResponsiveQuorum && silentNodeIds.contains(id)
-                        : !servingNodeIds.contains(id))
+                        : !(hasResponsiveQuorum && servingNodeIds.contains(id)))
             .sorted(Comparator.comparing(currentVoters::contains))
             .toList();
     List<Integer> voters = new ArrayList<>(desired.voters());

@@ -23,7 +23,12 @@ final class NodePool {
   private static final int CRITICAL_DOMAIN_COST = 1024;
 
   /** A zone if {@code machine} is empty, and otherwise a machine in it. */
-  record Domain(String zone, String machine) {}
+  record Domain(String zone, String machine) {
+    boolean containsNode(NodeInfo node) {
+      return zone.equals(node.getZone())
+          && (machine.isEmpty() || machine.equals(node.getMachine()));
+    }
+  }
 
   private final ClusterLayout layout;
   private final ClusterObservation observation;
@@ -59,6 +64,10 @@ final class NodePool {
 
   boolean isLeaving(int nodeId) {
     return layout.getLeavingNodesList().contains(nodeId);
+  }
+
+  boolean hasThreeRootVoters() {
+    return ReplicaCounts.getRootVoterCount(layout) == ReplicaCounts.DEFAULT_COUNT;
   }
 
   /** Returns the nodes outside {@code members} that may receive a replica. */
@@ -109,11 +118,12 @@ final class NodePool {
         cost += isSameLabel(node.getMachine(), other.getMachine()) ? MACHINE_COLLISION_COST : 0;
       }
     }
-    return cost == 0
-        ? 0
-        : cost
-            + CRITICAL_DOMAIN_COST
-                * Sets.difference(findCriticalDomains(members), criticalDomains).size();
+    return cost == 0 ? 0 : cost + CRITICAL_DOMAIN_COST * findNewCriticalDomains(members).size();
+  }
+
+  /** Returns the critical domains of {@code members} that every shard can lose. */
+  Set<Domain> findNewCriticalDomains(List<Integer> members) {
+    return Sets.difference(findCriticalDomains(members), criticalDomains);
   }
 
   private NodeInfo getNode(int nodeId) {

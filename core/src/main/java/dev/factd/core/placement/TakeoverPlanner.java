@@ -24,7 +24,7 @@ public final class TakeoverPlanner {
    * Returns the layout of the next generation, or empty if no grant starts or ends.
    *
    * @param reportsByNode may be outdated
-   * @param isReady tests a node
+   * @param isReady tests whether a node is ready, and entries reach it
    * @param hasLeader tests a shard
    */
   public static Optional<ClusterLayout> planNextLayout(
@@ -64,10 +64,14 @@ public final class TakeoverPlanner {
     TakeoverRecord record = getRecord(layout, shard);
     // A pending shard may be founded again, in terms below those of its record.
     if (shard >= Layouts.getShardMap(layout).shardCount()
-        || record.getTerm() != 0
         || offer.getLastEntryTerm() < record.getStableTerm()
         || (isReady.test(failedId) && !nodes.unresponsiveNodeIds().contains(failedId))) {
       return Optional.empty();
+    }
+    if (record.getTerm() != 0) {
+      // The survivor may have used the grant, so restarted replicas must still ask its partner.
+      return Optional.of(record.toBuilder().setTerm(offer.getTerm()).build())
+          .filter(_ -> survivorId == record.getSurvivorId() && offer.getTerm() > record.getTerm());
     }
     // The end of a move deletes every other replica.
     return Layouts.getDesiredReplicas(layout.getShards(shard)).stream()

@@ -74,14 +74,16 @@ final class VoterPlanner {
   }
 
   /**
-   * Until a voter is dead, its vote gives no zone or machine a majority. That domain would
-   * acknowledge writes alone, and its loss would lose them.
+   * Until a voter is dead, its vote gives no zone or machine a majority of five. Two of three
+   * voters outlast no further failure, so that group accepts such a majority, with {@link
+   * RootWitnesses}.
    */
   private static long countSuccessors(int nodeId, List<Integer> voters, NodePool pool) {
     Set<NodePool.Domain> criticalDomains = pool.findCriticalDomains(voters);
+    boolean acceptsMajority = pool.isEvicted(nodeId) || pool.hasThreeRootVoters();
     return pool.listDestinations(voters).stream()
         .map(id -> pool.findCriticalDomains(Layouts.replace(voters, nodeId, id)))
-        .filter(domains -> pool.isEvicted(nodeId) || criticalDomains.containsAll(domains))
+        .filter(domains -> acceptsMajority || criticalDomains.containsAll(domains))
         .count();
   }
 

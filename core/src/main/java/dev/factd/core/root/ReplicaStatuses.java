@@ -21,6 +21,7 @@ public final class ReplicaStatuses {
         .setAppliedIndex(group.getAppliedIndex())
         .setIsRecovering(term == ConsensusGroup.RECOVERING)
         .setRecoveryDetail(group.describeRecovery())
+        .setCommitWaitSeconds(group.getCommitWaitSeconds())
         .build();
   }
 }

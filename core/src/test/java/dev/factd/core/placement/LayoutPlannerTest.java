@@ -150,7 +150,7 @@ class LayoutPlannerTest {
   }
 
   @Test
-  void replacementOfASilentVoterGivesNoZoneAMajority() {
+  void replacementOfASilentVoterLetsNoZoneCommitAlone() {
     for (String zones : List.of("abca", "abcaba")) {
       ClusterLayout layout = createLayout(zones.length(), 1);
       for (int id = 0; id < zones.length(); id++) {
@@ -158,8 +158,16 @@ class LayoutPlannerTest {
       }
       layout = planUntilStable(layout, Map.of());
 
-      assertThat(planUntilStable(layout, Map.of(1, NodeHealth.UNREACHABLE)).getVotersList())
-          .isEqualTo(layout.getVotersList());
+      ClusterLayout next = planUntilStable(layout, Map.of(1, NodeHealth.UNREACHABLE));
+
+      assertThat(new RootWitnesses().getWitnessIds(layout)).isEmpty();
+      if (layout.getVotersCount() == 3) {
+        assertThat(next.getVotersList()).containsExactlyInAnyOrder(0, 2, 3);
+        assertThat(new RootWitnesses().getWitnessIds(next)).containsExactlyInAnyOrder(1, 2);
+        assertThat(planUntilStable(next, Map.of()).getVotersList()).contains(1, 2).hasSize(3);
+      } else {
+        assertThat(next.getVotersList()).isEqualTo(layout.getVotersList());
+      }
     }
   }
 

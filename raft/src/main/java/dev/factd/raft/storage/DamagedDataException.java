@@ -3,7 +3,7 @@ package dev.factd.raft.storage;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** Stored data fails its checksum, or a part of it is missing. */
+/** Stored data is unreadable or fails its checksum, or a part of it is missing. */
 public final class DamagedDataException extends IOException {
   private static final long serialVersionUID = 1;
 

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,8 +20,10 @@ public class Disk {
   /** The JDK keeps a direct buffer as large as a thread's largest read. */
   private static final int MAX_READ_BYTES = 1 << 20;
 
+  private static final int CHECK_BLOCK_BYTES = 128 << 10;
+
   /** An operation that may fail with a disk error. */
-  interface Operation {
+  public interface Operation {
     void run() throws IOException;
   }
 
@@ -122,16 +125,44 @@ public class Disk {
     }
   }
 
+  /** Reads a small file. Throws {@link DamagedDataException} if it opens but is unreadable. */
+  public static byte[] readFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return readFully(file, channel, 0, Math.toIntExact(channel.size())).array();
+    }
+  }
+
   static ByteBuffer readFully(Path file, FileChannel channel, long offset, int length)
       throws IOException {
     ByteBuffer data = ByteBuffer.allocate(length);
     while (data.position() < length) {
       data.limit(Math.min(length, data.position() + MAX_READ_BYTES));
-      if (channel.read(data, offset + data.position()) < 0) {
+      if (readBlock(file, channel, data, offset + data.position()) < 0) {
         throw new DamagedDataException(file, "it ends before offset " + (offset + length));
       }
     }
     return data.flip();
+  }
+
+  /** Reads the whole file, because a mapping reports an unreadable block with a signal. */
+  static void checkIsReadable(Path file, FileChannel channel) throws IOException {
+    ByteBuffer block = ByteBuffer.allocate(CHECK_BLOCK_BYTES);
+    for (long offset = 0; readBlock(file, channel, block.clear(), offset) >= 0; ) {
+      offset += block.position();
+    }
+  }
+
+  /** A file that opens but cannot be read is damaged, as by a bad sector. */
+  private static int readBlock(Path file, FileChannel channel, ByteBuffer data, long offset)
+      throws IOException {
+    try {
+      return channel.read(data, offset);
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new DamagedDataException(
+          file, "the read at offset " + offset + " failed with '" + e.getMessage() + "'");
+    }
   }
 
   static void deleteDurably(Path file) throws IOException {

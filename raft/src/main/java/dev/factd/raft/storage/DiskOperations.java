@@ -19,7 +19,7 @@ public final class DiskOperations {
   }
 
   /** {@code operation} must be a single write or sync, whose size is bounded. */
-  static void runTimed(Disk.Operation operation) throws IOException {
+  public static void runTimed(Disk.Operation operation) throws IOException {
     START_NANOS_BY_THREAD.put(Thread.currentThread(), System.nanoTime());
     try {
       operation.run();

@@ -1,9 +1,8 @@
 package dev.factd.raft.storage;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.zip.CRC32C;
@@ -45,11 +44,9 @@ enum FileFormat {
 
   /** Throws if {@code file} has an intact preamble with a version that this build cannot read. */
   static void rejectNewerVersion(Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      ByteBuffer preamble = ByteBuffer.wrap(input.readNBytes(PREAMBLE_BYTES));
-      if (preamble.limit() == PREAMBLE_BYTES
-          && hasValidChecksum(preamble)
-          && preamble.getInt(Integer.BYTES) > VERSION) {
+    try (FileChannel channel = FileChannel.open(file)) {
+      ByteBuffer preamble = Disk.readFully(file, channel, 0, PREAMBLE_BYTES);
+      if (hasValidChecksum(preamble) && preamble.getInt(Integer.BYTES) > VERSION) {
         throw new IOException(
             String.format(
                 Locale.ROOT,
@@ -58,6 +55,8 @@ enum FileFormat {
                 preamble.getInt(Integer.BYTES),
                 VERSION));
       }
+    } catch (DamagedDataException _) {
+      // The verification of the file reports that, if the replica needs it.
     }
   }
 

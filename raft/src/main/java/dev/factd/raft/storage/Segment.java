@@ -77,6 +77,7 @@ final class Segment implements Closeable {
     FileChannel channel = FileChannel.open(file, READ, WRITE);
     try (Arena arena = Arena.ofConfined()) {
       Segment segment = new Segment(disk, file, channel);
+      Disk.checkIsReadable(file, channel);
       segment.scanRecords(
           channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).asByteBuffer(),
           visitor);

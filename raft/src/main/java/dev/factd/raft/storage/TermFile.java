@@ -18,7 +18,7 @@ public final class TermFile {
     this.disk = disk;
     this.file = file;
     if (Files.exists(file)) {
-      ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+      ByteBuffer content = ByteBuffer.wrap(Disk.readFile(file));
       ByteBuffer body = FileFormat.TERM.readBlock(file, content);
       // The last sync of the file may have failed; see Disk.rewriteRange.
       disk.writeSectorFile(file, content);

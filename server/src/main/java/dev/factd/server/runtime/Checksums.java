@@ -1,6 +1,10 @@
 package dev.factd.server.runtime;
 
+import dev.factd.raft.storage.DamagedDataException;
+import dev.factd.raft.storage.Disk;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +22,14 @@ final class Checksums {
         .array();
   }
 
-  /** Returns null if the checksum of {@code contents} is wrong. */
-  static byte @Nullable [] extractPayload(byte[] contents) {
+  /** Returns null if {@code file} is unreadable, or its checksum is wrong. */
+  static byte @Nullable [] readPayload(Path file) throws IOException {
+    byte[] contents;
+    try {
+      contents = Disk.readFile(file);
+    } catch (DamagedDataException _) {
+      return null;
+    }
     byte[] payload = Arrays.copyOf(contents, Math.max(0, contents.length - Integer.BYTES));
     return Arrays.equals(contents, appendChecksum(payload)) ? payload : null;
   }

@@ -44,10 +44,14 @@ final class CpuMonitor {
   }
 
   private void takeSample() {
-    addSample(computeContentionPercent(system.getCpuLoad(), system.getProcessCpuLoad()));
     Sample totals = readTotals();
     if (lastTotals != null) {
-      report = estimator.addSample(totals.subtract(lastTotals));
+      Sample sample = totals.subtract(lastTotals);
+      report = estimator.addSample(sample);
+      addSample(
+          totals.machine().equals(CpuTimes.UNKNOWN)
+              ? computeContentionPercent(system.getCpuLoad(), system.getProcessCpuLoad())
+              : computeContentionPercent(sample.machine(), sample.processCpuNanos()));
     }
     lastTotals = totals;
   }
@@ -86,6 +90,12 @@ final class CpuMonitor {
 
   synchronized int getContentionPercent() {
     return (int) contentionPercent;
+  }
+
+  /** Under a container's CPU limit, the JVM's loads cover only the container. These do not. */
+  static int computeContentionPercent(CpuTimes machine, long processCpuNanos) {
+    double totalNanos = Math.max(1, machine.busyNanos() + machine.idleNanos());
+    return computeContentionPercent(machine.busyNanos() / totalNanos, processCpuNanos / totalNanos);
   }
 
   /** Each load is from 0 to 1, or negative if it is unknown. */

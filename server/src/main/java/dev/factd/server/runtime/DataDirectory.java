@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.factd.raft.storage.Disk;
 import dev.factd.raft.storage.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -114,8 +117,10 @@ public final class DataDirectory implements Closeable {
       writeIdentity(path, nodeId, clusterId);
     }
     Properties identity = new Properties();
-    try (Reader reader = Files.newBufferedReader(path.resolve(IDENTITY_FILE))) {
-      identity.load(reader);
+    try {
+      ByteBuffer contents = ByteBuffer.wrap(Disk.readFile(path.resolve(IDENTITY_FILE)));
+      identity.load(
+          new StringReader(StandardCharsets.UTF_8.newDecoder().decode(contents).toString()));
     } catch (CharacterCodingException | IllegalArgumentException e) {
       throw new IOException(path.resolve(IDENTITY_FILE) + " is damaged: " + e, e);
     }

@@ -39,9 +39,11 @@ public final class IncarnationFile implements IncarnationStore {
   }
 
   private static Map<Integer, Incarnation> readIncarnations(Path file) throws IOException {
-    byte[] payload = Checksums.extractPayload(Files.readAllBytes(file));
+    byte[] payload = Checksums.readPayload(file);
     if (payload == null) {
-      LOG.warn("Ignoring {}, whose checksum is wrong; the other nodes send its content", file);
+      LOG.warn(
+          "Ignoring {}, which is unreadable or fails its checksum; the other nodes send its content",
+          file);
       return Map.of();
     }
     return Announcement.decode(ByteBuffer.wrap(payload)).incarnations();

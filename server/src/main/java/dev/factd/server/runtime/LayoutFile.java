@@ -85,12 +85,12 @@ public final class LayoutFile {
   private static ClusterLayout readFirstIntactLayout(List<Path> files) throws IOException {
     List<Path> existingFiles = files.stream().filter(Files::exists).toList();
     for (Path file : existingFiles) {
-      byte[] payload = Checksums.extractPayload(Files.readAllBytes(file));
+      byte[] payload = Checksums.readPayload(file);
       if (payload != null) {
         return new MessageDecoder<>(ClusterLayout.parser())
             .decodeStored(CodedInputStream.newInstance(payload));
       }
-      LOG.warn("Ignoring {}, whose checksum is wrong", file);
+      LOG.warn("Ignoring {}, which is unreadable or fails its checksum", file);
     }
     if (!existingFiles.isEmpty()) {
       LOG.warn("No layout file is intact, so this node waits until a member sends the layout");

@@ -1,5 +1,6 @@
 package dev.factd.server.runtime;
 
+import dev.factd.raft.storage.DiskOperations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -46,7 +47,7 @@ final class NoticeSegment {
   void appendChunk(long lastVersion, byte[] chunk) {
     try {
       file.seek(getFileSize());
-      file.write(chunk);
+      DiskOperations.runTimed(() -> file.write(chunk));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + path, e);
     }

@@ -140,6 +140,9 @@ function describeNodeProblem({status, error}) {
   if (status.is_disk_stalled) {
     return 'its disk is stalled';
   }
+  if ([status.root, ...status.shards.map((shard) => shard.replica)].some((replica) => replica?.commit_wait_seconds >= 2)) {
+    return 'a group that it leads commits nothing';
+  }
   return status.degradation === 'NONE' ? status.memory_shortage : `degraded: ${status.degradation}`;
 }
 

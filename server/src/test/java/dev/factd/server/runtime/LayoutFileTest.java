@@ -31,6 +31,17 @@ class LayoutFileTest {
     }
   }
 
+  /** A read of a directory fails as one of a bad sector does. */
+  @Test
+  void copyIsUsedIfTheFirstFileIsUnreadable(@TempDir Path directory) throws IOException {
+    ClusterLayout layout = ClusterLayout.newBuilder().setClusterUid(1).build();
+    new LayoutFile(directory).writeLayout(layout);
+    Files.delete(directory.resolve("layout"));
+    Files.createDirectories(directory.resolve("layout/entry"));
+
+    assertThat(new LayoutFile(directory).getLoadedLayout()).isEqualTo(layout);
+  }
+
   private void damageFile(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     int index = random.nextInt(bytes.length);

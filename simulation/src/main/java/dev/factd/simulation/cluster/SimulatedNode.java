@@ -29,8 +29,8 @@ import dev.factd.transport.Lane;
 import dev.factd.transport.incarnation.IncarnationTable;
 import java.util.List;
 import java.util.Locale;
-import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +51,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private final Node node;
   private final NodeApi recordingApi;
   private List<Integer> peerIds = List.of();
-  private OptionalLong diskStallNanos = OptionalLong.empty();
+  private LongSupplier diskWaitSupplier = () -> 0;
   private long wakeupDelayNanos;
   private CpuReport cpuReport = CpuReport.getDefaultInstance();
 
@@ -132,11 +132,18 @@ public final class SimulatedNode implements Environment, NodeProbe {
 
   /** Makes the node report that its disk hangs from now on. Its replicas are not affected. */
   public void reportDiskStall() {
-    diskStallNanos = OptionalLong.of(nodeLoop.getNanoTime());
+    long startNanos = nodeLoop.getNanoTime();
+    diskWaitSupplier = () -> nodeLoop.getNanoTime() - startNanos;
+  }
+
+  /** Makes the node report disk operations of {@code durationNanos} that overlap by half. */
+  public void reportSlowDisk(long durationNanos) {
+    diskWaitSupplier =
+        () -> durationNanos / 2 + Math.floorMod(nodeLoop.getNanoTime(), durationNanos / 2);
   }
 
   public void endDiskStall() {
-    diskStallNanos = OptionalLong.empty();
+    diskWaitSupplier = () -> 0;
   }
 
   /** Makes the node report this load. Its loops are not affected. */
@@ -166,9 +173,12 @@ public final class SimulatedNode implements Environment, NodeProbe {
 
   @Override
   public long getDiskWaitNanos() {
-    return Math.max(
-        drive.getWaitNanos(),
-        nodeLoop.getNanoTime() - diskStallNanos.orElseGet(nodeLoop::getNanoTime));
+    return Math.max(drive.getWaitNanos(), diskWaitSupplier.getAsLong());
+  }
+
+  @Override
+  public boolean hasLostEntries() {
+    return cluster.getNetwork().isLaneDisconnected(nodeId, nodeId, Lane.BULK);
   }
 
   @Override

@@ -212,6 +212,11 @@ public final class Replica implements ConsensusGroup, ReplicaListener, ReplicaLo
   }
 
   @Override
+  public long getCommitWaitSeconds() {
+    return replica.getCommitWaitSeconds();
+  }
+
+  @Override
   public String describeRecovery() {
     return replica.describeRecovery();
   }
@@ -231,6 +236,11 @@ public final class Replica implements ConsensusGroup, ReplicaListener, ReplicaLo
   @Override
   public void changeMembers(Members target) {
     replica.changeMembers(target);
+  }
+
+  @Override
+  public void setWitnesses(Set<Integer> nodeIds) {
+    replica.setWitnesses(nodeIds);
   }
 
   @Override

@@ -90,6 +90,11 @@ final class SimulatedLinks implements ReplicaNetwork {
   }
 
   @Override
+  public boolean canCarryEntries(int nodeId) {
+    return !consensus.network.isLaneDisconnected(ownId, nodeId, Lane.BULK);
+  }
+
+  @Override
   public boolean isIncarnationStoredBy(int nodeId) {
     return consensus.network.isIncarnationStoredBy(ownId, nodeId);
   }

@@ -2,26 +2,24 @@ package dev.factd.simulation.scenario;
 
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.consensus.Takeover;
 import dev.factd.core.placement.TakeoverPlanner;
 import dev.factd.protocol.DefineRequest;
+import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.scenario.TakeoverTest.Fixture;
-import dev.factd.testsupport.OpenBugException;
+import dev.factd.transport.Lane;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Shards that stay down although two of their three replicas are healthy. */
+/** A shard continues if two of its three replicas are healthy. */
 class BlockedTakeoverTest {
   @Test
-  @ExpectedToFail(
-      value = "the voter answers heartbeats, so the survivor stays the leader and makes no offer",
-      withExceptions = OpenBugException.class)
   void survivorTakesOverFromAVoterWhoseDiskHangs() {
     Fixture fixture = startFixture();
 
@@ -31,10 +29,39 @@ class BlockedTakeoverTest {
     assertShardAcceptsDefinition(fixture);
   }
 
+  /** The joint configuration allows no takeover, so its leader must withdraw it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivorTakesOverFromAVoterWhoseDiskHangsAtAPromotion(boolean isHungVoterLeader) {
+    Fixture fixture = startFixture();
+    TestCluster context = fixture.context();
+    int leaderId = isHungVoterLeader ? fixture.failedId() : fixture.survivorId();
+    context.electLeader(fixture.getGroupId(), leaderId);
+    context.cluster.startNode(fixture.partnerId());
+    Replica leader = context.getReplica(leaderId, fixture.getGroupId());
+    context.waitUntil(() -> !leader.getMembership().previousVoters().isEmpty());
+
+    context.cluster.getNode(fixture.failedId()).getDrive().startHang();
+
+    assertShardAcceptsDefinition(fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivorTakesOverFromAVoterThatHasLostItsBulkLane(boolean isFailedVoterLeader) {
+    Fixture fixture = startFixture();
+    fixture
+        .context()
+        .electLeader(
+            fixture.getGroupId(), isFailedVoterLeader ? fixture.failedId() : fixture.survivorId());
+
+    fixture.context().network.disconnectLane(fixture.failedId(), Lane.BULK);
+    fixture.context().cluster.startNode(fixture.partnerId());
+
+    assertShardAcceptsDefinition(fixture);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "the survivor's term has reached that of the pending grant, which is never replaced",
-      withExceptions = OpenBugException.class)
   void survivorTakesOverAfterAnElectionHasUsedTheTermOfItsGrant() {
     Fixture fixture = startFixture();
     TestCluster context = fixture.context();
@@ -77,6 +104,6 @@ class BlockedTakeoverTest {
     CompletableFuture<Object> response = new CompletableFuture<>();
     context.transport.retryCall(api -> api.define(request), response::complete);
     context.scheduler.runUntil(response::isDone, 45 * SECOND);
-    assertBugIsFixed(() -> assertThat(response).isCompleted());
+    assertThat(response).isCompleted();
   }
 }

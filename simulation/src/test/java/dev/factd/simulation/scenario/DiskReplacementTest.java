@@ -153,6 +153,23 @@ class DiskReplacementTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "no voter replies, so the disk equals the old copy of the previous test",
+      withExceptions = OpenBugException.class)
+  void currentDiskIsReadyBesideTwoDeadReplicas() {
+    TestCluster context = TestCluster.startReadyNodes(1, 9, 9);
+    int shard = findShardWithoutRootVoter(context);
+    List<Integer> replicas = context.getStatus(0).getTopology().getShards(shard).getReplicasList();
+    replicas.forEach(context.cluster::crashNode);
+
+    context.cluster.startNode(replicas.get(1));
+    context.runFor(30_000);
+
+    boolean isReady = context.getStatus(replicas.get(1)).getIsReady();
+    OpenBugException.assertBugIsFixed(() -> assertThat(isReady).isTrue());
+  }
+
   /** The next test has the same disks and messages, apart from those of the dead node. */
   @Test
   void currentDiskIsReadyBesideADeadLeader() {

@@ -4,7 +4,6 @@ import static dev.factd.simulation.runtime.Scheduler.SECOND;
 import static dev.factd.simulation.scenario.TestCluster.ROOT_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.FactStatus;
@@ -12,19 +11,14 @@ import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.SimulatedNode;
-import dev.factd.testsupport.OpenBugException;
 import dev.factd.transport.Lane;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One function of a node fails, while the node still answers heartbeats. */
 class PartialFailureTest {
   @Test
-  @ExpectedToFail(
-      value = "heartbeats use the control lane, so no follower campaigns",
-      withExceptions = OpenBugException.class)
   void writesResumeAfterTheRootLeaderHasLostItsBulkLane() {
     TestCluster context = startCluster();
 
@@ -34,9 +28,6 @@ class PartialFailureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a failing barrier is no reason for a handover or a demotion",
-      withExceptions = OpenBugException.class)
   void repairsResumeAfterAShardLeaderHasLostItsBarrierLane() {
     TestCluster context = startCluster();
     context.electLeader(ROOT_GROUP, 1);
@@ -50,14 +41,11 @@ class PartialFailureTest {
     context.runFor(45_000);
 
     FactStatus status = context.lookupFact(1, "quote").getStatus();
-    assertBugIsFixed(() -> assertThat(status).isEqualTo(FactStatus.FACT_STATUS_VALID));
+    assertThat(status).isEqualTo(FactStatus.FACT_STATUS_VALID);
   }
 
   /** The long task stands for a write of notices to {@code scratch/}, which that loop does. */
   @Test
-  @ExpectedToFail(
-      value = "the status waits for every shard loop",
-      withExceptions = OpenBugException.class)
   void statusNamesAHungDiskThatBlocksAShardLoop() {
     TestCluster context = startCluster();
     SimulatedNode node = context.cluster.getNode(2);
@@ -68,14 +56,10 @@ class PartialFailureTest {
     CompletableFuture<NodeStatus> status = context.getApi(2).getStatus();
     context.runFor(2_000);
 
-    assertBugIsFixed(
-        () -> assertThat(status).isCompletedWithValueMatching(NodeStatus::getIsDiskStalled));
+    assertThat(status).isCompletedWithValueMatching(NodeStatus::getIsDiskStalled);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the joint configuration of the demotion needs the node that has just failed",
-      withExceptions = OpenBugException.class)
   void writesResumeWhenANodeReturnsWhoseDemotionBeganJustAfterASecondFailure() {
     TestCluster context = startCluster();
     context.network.dropMessages(matchNode(1));
@@ -86,6 +70,33 @@ class PartialFailureTest {
     context.healNetwork();
 
     assertWriteSucceedsWithin(context, 30 * SECOND);
+  }
+
+  @Test
+  void statusShowsThatALeaderCommitsNothing() {
+    TestCluster context = startCluster();
+    List.of(1, 2).forEach(nodeId -> context.cluster.getNode(nodeId).getDrive().startHang());
+
+    var _ = context.getApi(0).write(context.createWrite(Writer.createPut("rate", 1)));
+    context.runFor(3_500);
+
+    assertThat(context.getStatus(0).getRoot().getCommitWaitSeconds()).isEqualTo(3);
+    List.of(1, 2).forEach(nodeId -> context.cluster.getNode(nodeId).getDrive().endHang());
+    context.runFor(500);
+    assertThat(context.getStatus(0).getRoot().getCommitWaitSeconds()).isZero();
+  }
+
+  /** The operations of the slow disk overlap, so one is always older than a second. */
+  @Test
+  void deadNodeIsDemotedBesideASlowDisk() {
+    TestCluster context = startCluster();
+    context.cluster.getNode(1).reportSlowDisk(3 * SECOND);
+
+    context.cluster.crashNode(2);
+    context.runFor(15_000);
+
+    assertThat(context.cluster.getConsensus().getCommittedMembers(ROOT_GROUP).voters())
+        .containsExactly(0, 1);
   }
 
   /** Node 0 leads the root group. */
@@ -101,6 +112,6 @@ class PartialFailureTest {
     CompletableFuture<Object> response = new CompletableFuture<>();
     context.transport.retryCall(_ -> context.getApi(1).write(write), response::complete);
     context.scheduler.runUntil(response::isDone, timeoutNanos);
-    assertBugIsFixed(() -> assertThat(response).isCompleted());
+    assertThat(response).isCompleted();
   }
 }
