@@ -12,5 +12,5 @@ run_java() {
 
 # Usage: run_simulation CLASS_PATH [OPTION...]
 run_simulation() {
-  run_java -Xmx3g -cp "$1" dev.factd.simulation.SimulationCommand "${@:2}"
+  run_java -Xmx3g -ea:dev.factd.core.table.WorkCounter -cp "$1" dev.factd.simulation.SimulationCommand "${@:2}"
 }

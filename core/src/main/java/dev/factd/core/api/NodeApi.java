@@ -104,7 +104,11 @@ public interface NodeApi {
     return request.getChangesCount() > 0 && !request.hasStage();
   }
 
-  CompletableFuture<GetResponse> getEvidence(GetRequest request);
+  default CompletableFuture<GetResponse> getEvidence(GetRequest request) {
+    return getEvidence(request, Cancellation.NONE);
+  }
+
+  CompletableFuture<GetResponse> getEvidence(GetRequest request, Cancellation cancellation);
 
   default CompletableFuture<DefineResponse> define(DefineRequest request) {
     return define(request, Cancellation.NONE);
@@ -126,11 +130,20 @@ public interface NodeApi {
       Cancellation cancellation,
       Consumer<LookupResponse> sink);
 
-  CompletableFuture<ExplainResponse> explain(ExplainRequest request);
+  default CompletableFuture<ExplainResponse> explain(ExplainRequest request) {
+    return explain(request, Cancellation.NONE);
+  }
+
+  CompletableFuture<ExplainResponse> explain(ExplainRequest request, Cancellation cancellation);
 
   CompletableFuture<ScanFactsResponse> scanFacts(ScanFactsRequest request);
 
-  CompletableFuture<ScanEvidenceResponse> scanEvidence(ScanEvidenceRequest request);
+  default CompletableFuture<ScanEvidenceResponse> scanEvidence(ScanEvidenceRequest request) {
+    return scanEvidence(request, Cancellation.NONE);
+  }
+
+  CompletableFuture<ScanEvidenceResponse> scanEvidence(
+      ScanEvidenceRequest request, Cancellation cancellation);
 
   CompletableFuture<ListFactsResponse> listFacts(ListFactsRequest request);
 

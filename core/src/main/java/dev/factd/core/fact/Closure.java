@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.WorkCounter;
 import java.util.Arrays;
 
 /**
@@ -71,6 +72,7 @@ public final class Closure implements ClosureView {
 
   /** Indexes from {@link #getEntryCount} on return the segment ids. */
   public long getHash(int index) {
+    WorkCounter.addSteps(1);
     return ByteReader.readLongAt(bytes, hashesOffset + index * Long.BYTES);
   }
 

@@ -4,6 +4,7 @@ import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.table.WorkCounter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -221,6 +222,7 @@ public final class ClosureBuilder implements ClosureView {
     if (isSorted) {
       return;
     }
+    WorkCounter.addSteps((long) count * (Integer.SIZE - Integer.numberOfLeadingZeros(count)));
     LongArrays.quickSort(hashes, versions, 0, count);
     int distinctCount = 0;
     for (int index = 0; index < count; index++) {

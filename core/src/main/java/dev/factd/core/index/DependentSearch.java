@@ -243,10 +243,12 @@ public final class DependentSearch {
     }
   }
 
-  /** Finishes the search at once. The result may have duplicates. */
-  public IntArrayList collectAllTags() {
+  /**
+   * Continues the search to its end, or for {@code maxCount} tags. The result may have duplicates.
+   */
+  public IntArrayList collectTags(int maxCount) {
     IntArrayList tags = new IntArrayList();
-    while (!isFinished()) {
+    while (!isFinished() && tags.size() < maxCount) {
       if (postings.isEmpty()) {
         readPage();
       } else {

@@ -7,6 +7,8 @@ public enum Dependence {
   UNLOGGED,
   /** The leader lacks a part of what the fact's runs have read, or of what a write named. */
   UNKNOWN,
+  /** The search has exhausted its {@link StepBudget}, and a later call continues it. */
+  UNFINISHED,
   DEPENDENT;
 
   /** Returns the dependence of a fact that has both this one's reads and {@code other}'s. */

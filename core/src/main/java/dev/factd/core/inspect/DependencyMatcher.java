@@ -4,6 +4,7 @@ import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.SegmentStore;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a fact depends on a set of keys, for waits and listings. A fact depends on what
@@ -16,15 +17,20 @@ final class DependencyMatcher {
   private final ClosureMatcher runMatcher;
   private final ClosureBuilder builder = new ClosureBuilder();
 
-  /** A commit matches by {@code commitPredicate}, which also gets the version that it read. */
+  /**
+   * A commit matches by {@code commitPredicate}, which also gets the version that it read. Unless
+   * {@code keyHashes} is null, it has every hash that either predicate can accept.
+   */
   DependencyMatcher(
       SegmentStore segments,
       RepairView repairs,
       LongPredicate isKeyHash,
-      ClosureMatcher.EntryPredicate commitPredicate) {
+      ClosureMatcher.EntryPredicate commitPredicate,
+      long @Nullable [] keyHashes,
+      StepBudget budget) {
     this.repairs = repairs;
-    commitMatcher = new ClosureMatcher(segments, commitPredicate);
-    runMatcher = new ClosureMatcher(segments, (hash, _) -> isKeyHash.test(hash));
+    commitMatcher = new ClosureMatcher(segments, commitPredicate, keyHashes, budget);
+    runMatcher = new ClosureMatcher(segments, (hash, _) -> isKeyHash.test(hash), keyHashes, budget);
   }
 
   /** The fact's own key and function are among the keys that it depends on. */

@@ -1,9 +1,8 @@
 package dev.factd.core.inspect;
 
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.RequestException;
-import dev.factd.core.fact.Closure;
-import dev.factd.core.fact.ClosureBuilder;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.InputRef;
@@ -11,13 +10,10 @@ import dev.factd.core.fact.Notices;
 import dev.factd.core.fact.Outbox;
 import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.TermLoop;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.root.EvidenceTable;
-import dev.factd.core.root.FunctionHistory;
-import dev.factd.core.root.RootRecord;
-import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.Pages;
-import dev.factd.core.wire.FactAnnotations;
 import dev.factd.core.wire.InspectionRequest;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.protocol.ExplainResponse;
@@ -27,18 +23,13 @@ import dev.factd.protocol.LookupResult;
 import dev.factd.protocol.ScanFactsRequest;
 import dev.factd.protocol.ScanFactsResponse;
 import dev.factd.protocol.ScannedFact;
-import dev.factd.protocol.StaleCause;
-import dev.factd.protocol.SystemKeys;
-import dev.factd.protocol.VersionedKey;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +44,11 @@ public final class FactInspector {
   // A commit may have read more keys than a definition can have.
   private static final int MAX_HINT_BYTES = 2 << 20;
 
+  private static final int MIN_EXPLANATION_COST = 16;
+
+  // An explanation may take this multiple of the heap for a node's requests.
+  private static final int EXPLANATION_HEAP_FACTOR = 2;
+
   private record WaitingScan(long revision, Runnable onApplied, Runnable onLeaderStop) {}
 
   private final int shard;
@@ -64,7 +60,8 @@ public final class FactInspector {
   private final CoalescedTask poll;
   private final FactLister lister;
   private final FollowedWrites writes;
-  private final ClosureBuilder closureBuilder = new ClosureBuilder();
+  private final Executor explanationExecutor;
+  private final HeapBudgets budgets;
 
   // In ascending order of revision.
   private final ArrayDeque<WaitingScan> waitingScans = new ArrayDeque<>();
@@ -75,13 +72,17 @@ public final class FactInspector {
       EvidenceTable evidence,
       FactStore store,
       LeaderLog log,
-      RepairView repairs) {
+      RepairView repairs,
+      Executor explanationExecutor,
+      HeapBudgets budgets) {
     this.shard = shard;
     this.loop = loop;
     this.evidence = evidence;
     this.store = store;
     this.log = log;
     this.repairs = repairs;
+    this.explanationExecutor = explanationExecutor;
+    this.budgets = budgets;
     this.poll = new CoalescedTask(loop, this::resumeScans);
     this.lister = new FactLister(evidence, store, log, repairs);
     this.writes = new FollowedWrites(loop, evidence, store, log, repairs);
@@ -108,10 +109,25 @@ public final class FactInspector {
         });
   }
 
-  public void explain(String key, Consumer<ExplainResponse> onResponse, Runnable onLeaderStop) {
+  /** Returns about the number of keys that {@link #explain} reads on the shard loop. */
+  public long estimateExplanationCost(String key) {
+    FactRecord record = store.get(KeyHash.of(KeyHash.FACT, key));
+    if (record == null || !record.isCommitted()) {
+      return MIN_EXPLANATION_COST;
+    }
+    return record.getListedClosure().getSegmentCount() > 0
+        ? Pages.PAGE_SIZE
+        : MIN_EXPLANATION_COST + record.getListedClosure().getEntryCount();
+  }
+
+  public void explain(
+      String key,
+      Cancellation cancellation,
+      Consumer<ShardReply.Builder> replier,
+      Runnable onLeaderStop) {
     long hash = KeyHash.of(KeyHash.FACT, key);
     if (!repairs.tryApplyDefinitionChange(hash) || log.isPending(hash)) {
-      log.afterApplied(() -> explain(key, onResponse, onLeaderStop), onLeaderStop);
+      log.afterApplied(() -> explain(key, cancellation, replier, onLeaderStop), onLeaderStop);
       return;
     }
     FactRecord record = store.find(hash, key.getBytes(StandardCharsets.UTF_8));
@@ -120,15 +136,6 @@ public final class FactInspector {
         ExplainResponse.newBuilder().setStatus(result.getStatus()).setShard(shard);
     if (record != null) {
       response.setDefinition(record.getDefinition()).setVersion(record.getVersion());
-      if (record.isCommitted()) {
-        try {
-          describeCommit(hash, record, response);
-        } catch (RequestException _) {
-          // The node is loading a snapshot of the evidence, so the caller must ask again.
-          onLeaderStop.run();
-          return;
-        }
-      }
       RepairView.Repair repair = repairs.findRepair(hash);
       if (repair != null) {
         response
@@ -138,10 +145,37 @@ public final class FactInspector {
             .setFailureMessage(Objects.requireNonNullElse(repair.failure(), ""));
       }
     }
-    onResponse.accept(response.build());
+    if (record == null || !record.isCommitted()) {
+      replier.accept(ShardReply.newBuilder().setExplain(response));
+      return;
+    }
+    describeCommit(record, response);
+    ClosureExplainer explainer =
+        new ClosureExplainer(
+            evidence,
+            store.getSegments(),
+            record,
+            response,
+            cancellation,
+            EXPLANATION_HEAP_FACTOR * budgets.getMaxRequestBytes());
+    if (explainer.isSmall()) {
+      replier.accept(createExplainReply(explainer));
+      return;
+    }
+    CompletableFuture<ShardReply.Builder> reply =
+        CompletableFuture.supplyAsync(() -> createExplainReply(explainer), explanationExecutor);
+    var _ = reply.whenComplete((_, _) -> loop.execute(() -> replier.accept(reply.join())));
   }
 
-  private void describeCommit(long hash, FactRecord record, ExplainResponse.Builder response) {
+  private static ShardReply.Builder createExplainReply(ClosureExplainer explainer) {
+    try {
+      return ShardReply.newBuilder().setExplain(explainer.buildResponse());
+    } catch (RequestException e) {
+      return ShardReply.newBuilder().setError(e.getDetail());
+    }
+  }
+
+  private void describeCommit(FactRecord record, ExplainResponse.Builder response) {
     if (response.getStatus() != FactStatus.FACT_STATUS_VALID) {
       store
           .getSegments()
@@ -158,78 +192,6 @@ public final class FactInspector {
             FencingToken.newBuilder()
                 .setTerm(record.getTokenTerm())
                 .setCounter(record.getTokenCounter()));
-    Long2ObjectOpenHashMap<String> names = new Long2ObjectOpenHashMap<>();
-    names.put(hash, record.getKeyText());
-    for (InputRef input : record.getInputs()) {
-      names.put(input.getHash(), input.getKeyText());
-      response.addDirectInputs(input.toVersionedKey());
-      if (input.isAbsent()) {
-        // See SourceAbsence.
-        for (var owner : evidence.getSystemRecords().listOwners(input.getKeyText())) {
-          String guardKey = SystemKeys.getGuardKey(owner.getKey());
-          names.put(KeyHash.of(KeyHash.EVIDENCE, guardKey), guardKey);
-        }
-      }
-    }
-    record.addClosureTo(closureBuilder);
-    store
-        .getSegments()
-        .visitSegments(
-            record.getListedClosure(),
-            new LongOpenHashSet()::add,
-            (_, encoding) -> closureBuilder.addClosure(new Closure(encoding, 0)));
-    Closure closure = closureBuilder.takeClosure();
-    ByteReader versions = closure.readVersions();
-    FactAnnotations annotations = record.getAnnotations();
-    List<VersionedKey> evidenceKeys = new ArrayList<>();
-    for (int index = 0; index < closure.getEntryCount(); index++) {
-      long entryHash = closure.getHash(index);
-      long encodedVersion = versions.readVarint();
-      long usedVersion = Closure.decodeVersion(encodedVersion);
-      long publicVersion = Closure.isAbsent(encodedVersion) ? 0 : usedVersion;
-      RootRecord row = evidence.getRecord(entryHash);
-      int kind = KeyHash.getKind(entryHash);
-      String name =
-          row != null
-              ? row.key().toStringUtf8()
-              : names.getOrDefault(entryHash, "#" + Long.toHexString(entryHash));
-      if (kind == KeyHash.EVIDENCE) {
-        evidenceKeys.add(VersionedKey.newBuilder().setKey(name).setVersion(publicVersion).build());
-      }
-      long sweptVersion =
-          entryHash == annotations.getSweptKeyHash() ? annotations.getSweptKeyVersion() : 0;
-      long currentVersion = row == null ? sweptVersion : row.version();
-      boolean wasDropped =
-          kind == KeyHash.EVIDENCE && row == null && publicVersion > 0 && record.hasStaleMark();
-      StaleCause.Builder cause = StaleCause.newBuilder().setKindValue(kind).setKey(name);
-      if (kind == KeyHash.FUNCTION) {
-        if (row != null) {
-          addFunctionCause(cause, row, entryHash, usedVersion, response);
-        }
-      } else if (currentVersion > usedVersion || wasDropped) {
-        response.addStaleCauses(
-            cause.setUsedVersion(publicVersion).setCurrentVersion(currentVersion));
-      }
-    }
-    evidenceKeys.sort(Comparator.comparing(VersionedKey::getKey));
-    response.addAllTransitiveEvidence(evidenceKeys);
-  }
-
-  /** Several buckets of a function may have had the same change. */
-  private void addFunctionCause(
-      StaleCause.Builder cause,
-      RootRecord row,
-      long entryHash,
-      long usedRevision,
-      ExplainResponse.Builder response) {
-    long revision =
-        evidence.getDeployment(entryHash).getRevision(evidence.getEntryBucket(entryHash));
-    cause
-        .setUsedVersion(FunctionHistory.getVersionAt(row, usedRevision))
-        .setCurrentVersion(FunctionHistory.getVersionAt(row, revision));
-    if (revision > usedRevision && !response.getStaleCausesList().contains(cause.build())) {
-      response.addStaleCauses(cause);
-    }
   }
 
   /** The page ends at {@code endCursor} or earlier, unless that is 0. */

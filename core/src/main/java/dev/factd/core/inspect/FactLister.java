@@ -1,6 +1,7 @@
 package dev.factd.core.inspect;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.fact.InputRef;
@@ -21,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one page of a listing from one shard. Cursors are hash tags. Runs on the shard loop. */
 final class FactLister {
@@ -30,6 +32,11 @@ final class FactLister {
   // Counts toward a page's size for each record that is read, which bounds the time of a page.
   private static final int RECORD_COST_BYTES = 2048;
 
+  private static final int SEARCHED_ENTRY_COST_BYTES = 32;
+
+  // A listing of a key with this many candidates scans the table instead of sorting them.
+  private static final int MAX_SORTED_TAG_COUNT = 1 << 17;
+
   private static final Pattern INHERITED_FAILURE_PREFIX = Pattern.compile("^input .+? failed: ");
 
   private final EvidenceTable evidence;
@@ -38,9 +45,10 @@ final class FactLister {
   private final RepairView repairs;
 
   // The candidates for the dependents of a key, as ascending unsigned tags. They serve a listing
-  // only if they were collected after it began, so each first page discards them.
+  // only if they were collected after it began, so each first page discards them. They are null if
+  // they are too many.
   private long dependencyHash;
-  private long[] dependentTags = {};
+  private long @Nullable [] dependentTags;
 
   FactLister(EvidenceTable evidence, FactStore store, LeaderLog log, RepairView repairs) {
     this.evidence = evidence;
@@ -56,9 +64,13 @@ final class FactLister {
       dependencyHash = 0;
     }
     // While the leader builds its reverse index, every record is a candidate.
-    long pageEnd =
+    long[] tags =
         keyHash != 0 && repairs.hasProcessedRevision(0) && !repairs.hasUnloggedRuns()
-            ? collectDependents(keyHash, request.getCursor(), hashes)
+            ? findDependentTags(keyHash)
+            : null;
+    long pageEnd =
+        tags != null
+            ? collectDependents(tags, request.getCursor(), hashes)
             : store.getTable().collectPage(request.getCursor(), CANDIDATE_COUNT, hashes);
     if (!matchesStatus(request, FactStatus.FACT_STATUS_VALID)
         && repairs.hasProcessedRevision(evidence.getRevision())) {
@@ -68,9 +80,15 @@ final class FactLister {
       // A repair ends when its commit is written, but the fact is STALE until that has applied.
       hashes.removeIf((long hash) -> repairs.findRepair(hash) == null && !log.isPending(hash));
     }
+    StepBudget budget = StepBudget.createUnlimited();
     DependencyMatcher matcher =
         new DependencyMatcher(
-            store.getSegments(), repairs, hash -> hash == keyHash, (hash, _) -> hash == keyHash);
+            store.getSegments(),
+            repairs,
+            hash -> hash == keyHash,
+            (hash, _) -> hash == keyHash,
+            new long[] {keyHash},
+            budget);
     Function<FactRecord, Dependence> filter =
         record -> {
           if (!matchesNames(request, record) || record.getHash() == keyHash) {
@@ -81,7 +99,14 @@ final class FactLister {
     ListFactsResponse.Builder page = ListFactsResponse.newBuilder();
     page.setNextCursor(
         Pages.visitPage(
-            hashes, pageEnd, hash -> RECORD_COST_BYTES + addFact(hash, filter, request, page)));
+            hashes,
+            pageEnd,
+            hash -> {
+              budget.startStep();
+              int byteCount = RECORD_COST_BYTES + addFact(hash, filter, request, page);
+              return Ints.saturatedCast(
+                  byteCount + SEARCHED_ENTRY_COST_BYTES * budget.getSpentCount());
+            }));
     FactGroups groups = new FactGroups();
     page.getFactsList().forEach(fact -> groups.addGroup(createGroup(fact)));
     return (request.getOmitFacts() ? page.clearFacts() : page)
@@ -108,13 +133,20 @@ final class FactLister {
         : dependence;
   }
 
-  private long collectDependents(long keyHash, long cursor, LongArrayList output) {
+  private long @Nullable [] findDependentTags(long keyHash) {
     if (keyHash != dependencyHash) {
       dependencyHash = keyHash;
-      IntArrayList tags = repairs.findDependentTags(keyHash);
+      IntArrayList tags = repairs.findDependentTags(keyHash, MAX_SORTED_TAG_COUNT);
       repairs.copyRunHashes().forEach(hash -> tags.add(KeyHash.getTag(hash)));
-      dependentTags = tags.intStream().mapToLong(Integer::toUnsignedLong).sorted().toArray();
+      dependentTags =
+          tags.size() >= MAX_SORTED_TAG_COUNT
+              ? null
+              : tags.intStream().mapToLong(Integer::toUnsignedLong).sorted().toArray();
     }
+    return dependentTags;
+  }
+
+  private long collectDependents(long[] dependentTags, long cursor, LongArrayList output) {
     int index = Arrays.binarySearch(dependentTags, cursor);
     index = index < 0 ? -index - 1 : index;
     for (long previousTag = -1;

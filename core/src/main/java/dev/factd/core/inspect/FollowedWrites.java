@@ -30,6 +30,7 @@ final class FollowedWrites {
 
   FollowedWrites(
       TermLoop loop, EvidenceTable evidence, FactStore store, LeaderLog log, RepairView repairs) {
+    StepQueue steps = new StepQueue(loop);
     writes =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -46,7 +47,7 @@ final class FollowedWrites {
                 CacheLoader.from(
                     query ->
                         new WriteProgress(
-                            query, loop, evidence, store, log, repairs, this::tryReserve)));
+                            query, loop, steps, evidence, store, log, repairs, this::tryReserve)));
     expiry = new CoalescedTask(loop, this::expireWrites);
   }
 

@@ -77,7 +77,7 @@ public interface RepairView {
   /**
    * Returns the {@link dev.factd.core.table.KeyHash#getTag tags} of the facts whose last commit may
    * depend on an evidence key or a fact key, directly or through other facts. The result may have
-   * duplicates and false positives.
+   * duplicates and false positives. It is incomplete if it has {@code maxCount} tags.
    */
-  IntArrayList findDependentTags(long keyHash);
+  IntArrayList findDependentTags(long keyHash, int maxCount);
 }

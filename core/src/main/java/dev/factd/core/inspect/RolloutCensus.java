@@ -69,6 +69,7 @@ final class RolloutCensus {
     final Deployment deployment;
     final boolean isAtTarget;
     final RolloutEffects.Builder effects = RolloutEffects.newBuilder();
+    final StepBudget budget = new StepBudget();
     final DependencyMatcher dependentMatcher;
     final DependencyMatcher unrepairedMatcher;
     final LongArrayList uncheckedHashes;
@@ -109,7 +110,7 @@ final class RolloutCensus {
 
     DependencyMatcher createMatcher(ClosureMatcher.EntryPredicate commitPredicate) {
       return new DependencyMatcher(
-          term.store().getSegments(), repairs, this::isMovedEntry, commitPredicate);
+          term.store().getSegments(), repairs, this::isMovedEntry, commitPredicate, null, budget);
     }
 
     /** An entry that names no bucket moves with the first one. */
@@ -125,9 +126,12 @@ final class RolloutCensus {
         long cursor = term.store().getTable().collectPage(scanCursor, STEP_SIZE, uncheckedHashes);
         scanCursor = cursor == 0 ? NO_CURSOR : cursor;
       }
-      int count = Math.min(STEP_SIZE, uncheckedHashes.size());
-      for (int index = 0; index < count; index++) {
-        checkFact(uncheckedHashes.popLong());
+      budget.startStep();
+      int count = 0;
+      for (; count < STEP_SIZE && !uncheckedHashes.isEmpty() && !budget.isExhausted(); count++) {
+        if (tryCheckFact(uncheckedHashes.topLong())) {
+          uncheckedHashes.popLong();
+        }
       }
       costNanos += Math.max(count * MIN_CANDIDATE_NANOS, term.loop().getNanoTime() - startNanos);
       if (!uncheckedHashes.isEmpty() || scanCursor != NO_CURSOR) {
@@ -147,11 +151,12 @@ final class RolloutCensus {
       nextPassNanos = term.loop().getNanoTime() + PASS_INTERVAL_FACTOR * costNanos;
     }
 
-    void checkFact(long hash) {
+    /** Returns false, and counts nothing, if the search of a closure needs another step. */
+    boolean tryCheckFact(long hash) {
       RepairView.Repair repair = repairs.findRepair(hash);
       FactRecord record = repair == null ? null : term.log().getLatest(hash);
       if (repair == null || record == null) {
-        return;
+        return true;
       }
       boolean isMoved = false;
       boolean lacksFirstValue = false;
@@ -159,10 +164,11 @@ final class RolloutCensus {
         int bucket = FunctionBuckets.getBucket(hash);
         isMoved = bucket < deployment.getMovedBucketCount();
         lacksFirstValue = isMoved && record.getValidatedRevision() < deployment.getRevision(bucket);
-        effects.setUncommittedCount(effects.getUncommittedCount() + (lacksFirstValue ? 1 : 0));
       }
       if (record.isWithdrawn() && record.getVersion() > acceptedVersion) {
-        countFailure(record, isMoved);
+        if (!tryCountFailure(record, isMoved)) {
+          return false;
+        }
       } else if (!record.hasValue()) {
         checkFactWithoutValue(record, repair, lacksFirstValue);
       } else if (isCandidate(hash)) {
@@ -172,21 +178,32 @@ final class RolloutCensus {
                 : record.getValidatedRevision() >= deployment.getRevision()
                     ? Dependence.INDEPENDENT
                     : unrepairedMatcher.matchFact(record);
+        if (dependence == Dependence.UNFINISHED) {
+          return false;
+        }
         // As in a wait, a fact of unknown dependence counts until it is blocked.
         if (dependence == Dependence.DEPENDENT
             || (dependence == Dependence.UNKNOWN && !isBlocked(repair))) {
           countUnrepairedFact(hash, repair, lacksFirstValue);
         }
       }
+      effects.setUncommittedCount(effects.getUncommittedCount() + (lacksFirstValue ? 1 : 0));
+      return true;
     }
 
-    void countFailure(FactRecord record, boolean isMoved) {
+    boolean tryCountFailure(FactRecord record, boolean isMoved) {
       if (isMoved) {
         effects.setFailedCount(effects.getFailedCount() + 1);
-      } else if (deployment.getMovedBucketCount() > 0
-          && dependentMatcher.matchFact(record).compareTo(Dependence.UNKNOWN) >= 0) {
-        effects.setFailedDependentCount(effects.getFailedDependentCount() + 1);
+      } else if (deployment.getMovedBucketCount() > 0) {
+        Dependence dependence = dependentMatcher.matchFact(record);
+        if (dependence == Dependence.UNFINISHED) {
+          return false;
+        }
+        if (dependence.compareTo(Dependence.UNKNOWN) >= 0) {
+          effects.setFailedDependentCount(effects.getFailedDependentCount() + 1);
+        }
       }
+      return true;
     }
 
     /** The rollout has not taken its value, so only a fact of the function counts. */

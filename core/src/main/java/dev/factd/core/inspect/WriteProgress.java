@@ -53,6 +53,8 @@ final class WriteProgress {
   private final ProgressQuery query;
   private final Budget budget;
   private final TermLoop loop;
+  private final StepQueue steps;
+  private final StepBudget stepBudget = new StepBudget();
   private final FactStore store;
   private final LeaderLog log;
   private final RepairView repairs;
@@ -116,6 +118,7 @@ final class WriteProgress {
   WriteProgress(
       ProgressQuery query,
       TermLoop loop,
+      StepQueue steps,
       EvidenceTable evidence,
       FactStore store,
       LeaderLog log,
@@ -124,12 +127,13 @@ final class WriteProgress {
     this.query = query;
     this.budget = budget;
     this.loop = loop;
+    this.steps = steps;
     this.store = store;
     this.log = log;
     this.repairs = repairs;
     revision = query.getRevision();
     startNanos = loop.getNanoTime();
-    keys = new WrittenKeys(query, evidence, store.getSegments(), repairs);
+    keys = new WrittenKeys(query, evidence, store.getSegments(), repairs, stepBudget);
   }
 
   boolean isRunning() {
@@ -197,7 +201,7 @@ final class WriteProgress {
       callback.accept(createDeferredReply());
     } else {
       callbacks.add(callback);
-      runPass();
+      steps.execute(this::runPass);
     }
   }
 
@@ -207,7 +211,7 @@ final class WriteProgress {
     }
     if (scanCursor == 0) {
       // A pending definition may reach the table behind the cursor.
-      log.addCallback(() -> loop.execute(this::runStep), () -> {});
+      log.addCallback(() -> steps.execute(this::runStep), () -> {});
     } else {
       runStep();
     }
@@ -246,7 +250,8 @@ final class WriteProgress {
   }
 
   private void runStep() {
-    for (int count = 0; count < STEP_SIZE; count++) {
+    stepBudget.startStep();
+    for (int count = 0; count < STEP_SIZE && !stepBudget.isExhausted(); count++) {
       if (!uncheckedHashes.isEmpty()) {
         checkCandidate(uncheckedHashes.popLong());
       } else if (!unvisitedTags.isEmpty()) {
@@ -261,7 +266,8 @@ final class WriteProgress {
         finishPass();
         return;
       } else if (repairs.hasProcessedRevision(0)) {
-        unvisitedTags = repairs.findDependentTags(unvisitedKeyHashes.popLong());
+        unvisitedTags =
+            repairs.findDependentTags(unvisitedKeyHashes.popLong(), MAX_COPIED_COUNT + 1);
         foundTagCount += unvisitedTags.size();
         if (foundTagCount > MAX_COPIED_COUNT) {
           hasManyDependents = true;
@@ -279,7 +285,7 @@ final class WriteProgress {
     if (budget.tryReserve(
         this, isScanRunning ? FollowedWrites.MAX_TOTAL_CANDIDATE_COUNT : countCandidates())) {
       hasScanReservation = isScanRunning;
-      loop.execute(this::runStep);
+      steps.execute(this::runStep);
     } else {
       dropCandidates();
       runCallbacks(createDeferredReply());
@@ -297,6 +303,10 @@ final class WriteProgress {
     RepairView.Repair repair = repairs.findRepair(hash);
     Dependence dependence = repair == null ? Dependence.INDEPENDENT : matchCandidate(hash, repair);
     if (repair == null || dependence == Dependence.INDEPENDENT) {
+      return;
+    }
+    if (dependence == Dependence.UNFINISHED) {
+      uncheckedHashes.push(hash);
       return;
     }
     pass.remainingHashes.add(hash);
@@ -334,7 +344,7 @@ final class WriteProgress {
     // An unblocking during each collection must not keep the shard from replying.
     if (pass.getStaleCount() == 0 && (isFirstPass ? mayLackDependents : areCandidatesOutdated())) {
       dropCandidates();
-      loop.execute(this::runPass);
+      steps.execute(this::runPass);
       return;
     }
     clearPassState();

@@ -26,20 +26,29 @@ final class WrittenKeys {
   private final DependencyMatcher earlierEpochMatcher;
 
   WrittenKeys(
-      ProgressQuery query, EvidenceTable evidence, SegmentStore segments, RepairView repairs) {
+      ProgressQuery query,
+      EvidenceTable evidence,
+      SegmentStore segments,
+      RepairView repairs,
+      StepBudget budget) {
     this.evidence = evidence;
     revision = query.getRevision();
     areUnknown = query.getAreKeysUnknown();
     hashes =
         LongOpenHashSet.toSet(
             query.getKeyHashesList().stream().mapToLong(FunctionBuckets::removeBucket));
-    matcher = new DependencyMatcher(segments, repairs, this::isWritten, this::isSupersededEntry);
+    long[] keyHashes = areIndexed() ? hashes.toLongArray() : null;
+    matcher =
+        new DependencyMatcher(
+            segments, repairs, this::isWritten, this::isSupersededEntry, keyHashes, budget);
     earlierEpochMatcher =
         new DependencyMatcher(
             segments,
             repairs,
             this::isWritten,
-            (hash, version) -> isWritten(hash) || isSupersededEntry(hash, version));
+            (hash, version) -> isWritten(hash) || isSupersededEntry(hash, version),
+            keyHashes,
+            budget);
   }
 
   /**

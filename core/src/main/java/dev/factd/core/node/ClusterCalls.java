@@ -53,7 +53,8 @@ final class ClusterCalls {
     return startAfterBarrier(() -> retryAfterSplit(caller));
   }
 
-  private <T> CompletableFuture<T> startAfterBarrier(Supplier<CompletableFuture<T>> caller) {
+  /** Runs {@code caller} once, on the node loop after a barrier. */
+  <T> CompletableFuture<T> startAfterBarrier(Supplier<CompletableFuture<T>> caller) {
     return readAfterBarrier(() -> caller).thenComposeAsync(Supplier::get, member.loop);
   }
 

@@ -35,6 +35,8 @@ final class InspectionCalls {
 
   private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  // The polls of all waits of a node make one call to a shard in this time, at most.
+  private static final long POLL_NANOS_PER_CALL = TimeUnit.MICROSECONDS.toNanos(50);
   private static final long MIN_EXCHANGE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   // A fact stays FAILED until its shard learns that a failed input has been repaired. Failures
@@ -43,6 +45,8 @@ final class InspectionCalls {
 
   private final Member member;
   private final ClusterCalls calls;
+  // Only the node loop uses it.
+  private long scheduledPollCount;
 
   InspectionCalls(Member member, ClusterCalls calls) {
     this.member = member;
@@ -228,9 +232,15 @@ final class InspectionCalls {
       wait.result().complete(total.build());
     } else {
       long intervalNanos =
-          Math.clamp(elapsedNanos / 8, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
+          Math.max(
+              Math.clamp(elapsedNanos / 8, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS),
+              POLL_NANOS_PER_CALL * scheduledPollCount++ * parts.size());
       member.loop.schedule(
-          Math.min(intervalNanos, timeoutNanos - elapsedNanos), () -> pollShards(wait, false));
+          Math.min(intervalNanos, timeoutNanos - elapsedNanos),
+          () -> {
+            scheduledPollCount--;
+            pollShards(wait, false);
+          });
     }
   }
 

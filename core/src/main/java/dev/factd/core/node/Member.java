@@ -1,5 +1,6 @@
 package dev.factd.core.node;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.Environment;
@@ -59,6 +60,7 @@ final class Member implements ShardHost, RootListener {
   final RevisionHistory revisions = new RevisionHistory();
   private final ChangeQueue changes = new ChangeQueue();
   final ShardCalls calls;
+  private final Executor explanationExecutor;
   final LookupService lookups;
   final LayoutController controller;
   final MembershipCalls membershipCalls;
@@ -105,6 +107,8 @@ final class Member implements ShardHost, RootListener {
     this.calls =
         new ShardCalls(
             loop, directory, router::sendMessage, this::getShardCount, random.nextLong());
+    this.explanationExecutor =
+        MoreExecutors.newSequentialExecutor(environment.getBackgroundExecutor());
     this.failureDetector = new FailureDetector(loop, directory, config.deadNodeTimeoutMillis());
     this.memory = new MemoryReporter(this, environment, failureDetector);
     this.inputCopies = new InputCopies(memory.admission.getBudgets());
@@ -480,6 +484,16 @@ final class Member implements ShardHost, RootListener {
   @Override
   public InputCopies getInputCopies() {
     return inputCopies;
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return layout.getFeatureLevel();
+  }
+
+  @Override
+  public Executor getExplanationExecutor() {
+    return explanationExecutor;
   }
 
   @Override

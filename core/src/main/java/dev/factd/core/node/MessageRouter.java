@@ -13,6 +13,11 @@ import java.util.function.Consumer;
 
 /** Passes each peer message to the part of the node that handles it. Thread-safe. */
 final class MessageRouter {
+  private static final int RUNNING_REPLY_FEATURE_LEVEL = 1;
+
+  // The shard loop encodes no larger explanation.
+  private static final int MAX_INLINE_REPLY_BYTES = 1 << 20;
+
   private final Member member;
   private final Environment environment;
   private final EventLoop loop;
@@ -102,19 +107,28 @@ final class MessageRouter {
     }
   }
 
+  private void sendReply(int originId, ShardRequest request, ShardReply.Builder reply) {
+    if (reply.getIsRunning() && member.getFeatureLevel() < RUNNING_REPLY_FEATURE_LEVEL) {
+      return;
+    }
+    PeerMessage message =
+        PeerMessage.newBuilder()
+            .setShardReply(
+                reply
+                    .setCallId(request.getCallId())
+                    .setShard(request.getShard())
+                    .setForwarderId(request.getLookup().getForwarderId())
+                    .setTerm(request.getTerm()))
+            .build();
+    if (reply.hasExplain() && message.getSerializedSize() > MAX_INLINE_REPLY_BYTES) {
+      environment.getBackgroundExecutor().execute(() -> sendMessage(originId, message));
+    } else {
+      sendMessage(originId, message);
+    }
+  }
+
   private void receiveRequest(int senderId, ShardRequest request) {
-    Consumer<ShardReply.Builder> replier =
-        reply ->
-            sendMessage(
-                senderId,
-                PeerMessage.newBuilder()
-                    .setShardReply(
-                        reply
-                            .setCallId(request.getCallId())
-                            .setShard(request.getShard())
-                            .setForwarderId(request.getLookup().getForwarderId())
-                            .setTerm(request.getTerm()))
-                    .build());
+    Consumer<ShardReply.Builder> replier = reply -> sendReply(senderId, request, reply);
     Consumer<RequestException> refuser =
         error -> replier.accept(ShardReply.newBuilder().setError(error.getDetail()));
     ShardReplica replica = member.shards.getReplica(request.getShard());

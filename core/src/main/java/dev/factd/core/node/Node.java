@@ -16,6 +16,7 @@ import dev.factd.core.api.Session;
 import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.root.TermHistory;
 import dev.factd.core.shard.ShardReplica;
+import dev.factd.core.table.Pages;
 import dev.factd.core.wire.PeerMessage;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
@@ -82,6 +83,7 @@ public final class Node implements NodeApi {
   private final Member member;
   private final RequestQueue defineQueue;
   private final ClusterCalls calls;
+  private final EvidenceReadQueue evidenceReads;
   private final DefinitionLimits definitionLimits;
   private final MemoryLimits memoryLimits;
   private final ClientWrites writes;
@@ -101,6 +103,7 @@ public final class Node implements NodeApi {
         new Admission(
             "request bytes", member.getMemoryAdmission().getBudgets()::getMaxRequestBytes);
     this.calls = new ClusterCalls(member);
+    this.evidenceReads = new EvidenceReadQueue(member.loop, calls, admission);
     this.definitionLimits = new DefinitionLimits(member, calls);
     this.memoryLimits = new MemoryLimits(member.getMemoryAdmission(), member.getEvidence());
     this.writes = new ClientWrites(member, calls, admission, clientId);
@@ -209,25 +212,32 @@ public final class Node implements NodeApi {
   }
 
   @Override
-  public CompletableFuture<GetResponse> getEvidence(GetRequest request) {
+  public CompletableFuture<GetResponse> getEvidence(GetRequest request, Cancellation cancellation) {
     return admit(
         request,
         () -> {
           Requests.checkBatch("keys", request.getKeysCount(), request);
           request.getKeysList().forEach(key -> Requests.checkKey("key", key));
-          return calls.readAfterBarrier(
+          return evidenceReads.submitRead(
+              request.getKeysCount(),
+              request.getSerializedSize(),
+              cancellation,
               () -> EvidenceReader.getRecords(member.getEvidence(), request));
         });
   }
 
   @Override
-  public CompletableFuture<ScanEvidenceResponse> scanEvidence(ScanEvidenceRequest request) {
+  public CompletableFuture<ScanEvidenceResponse> scanEvidence(
+      ScanEvidenceRequest request, Cancellation cancellation) {
     return admit(
         request,
         () -> {
           Requests.checkCursor(request.getCursor());
           Requests.checkPrefix("prefix", request.getPrefix());
-          return calls.readAfterBarrier(
+          return evidenceReads.submitRead(
+              Pages.PAGE_SIZE,
+              request.getSerializedSize(),
+              cancellation,
               () -> EvidenceReader.scanRecords(member.getEvidence(), request));
         });
   }
@@ -315,14 +325,16 @@ public final class Node implements NodeApi {
   }
 
   @Override
-  public CompletableFuture<ExplainResponse> explain(ExplainRequest request) {
+  public CompletableFuture<ExplainResponse> explain(
+      ExplainRequest request, Cancellation cancellation) {
     return admit(
         request,
         () -> {
           Requests.checkKey("key", request.getKey());
           ShardRequest.Builder call = ShardRequest.newBuilder().setExplain(request);
           return calls
-              .callAfterBarrier(() -> member.calls.call(calls.getShard(request.getKey()), call))
+              .callAfterBarrier(
+                  () -> member.calls.call(calls.getShard(request.getKey()), call, cancellation))
               .thenApply(ShardReply::getExplain);
         });
   }

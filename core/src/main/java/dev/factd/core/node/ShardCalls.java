@@ -1,5 +1,6 @@
 package dev.factd.core.node;
 
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.root.LeaderDirectory;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardCalls {
   private static final long CHANGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(9);
+  private static final long RUNNING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -31,10 +33,13 @@ final class ShardCalls {
     final long id;
     final int shard;
     final ShardRequest.Builder request;
+    final Cancellation cancellation;
     final long startNanos;
     final CompletableFuture<ShardReply> future = new CompletableFuture<>();
     boolean wasSent;
     long resendNanos;
+    // The start of the call, or the last reply that it is running.
+    long timeoutStartNanos;
     @Nullable RequestException lastError;
 
     /** The highest term in which this call was sent as a define, otherwise 0. */
@@ -46,11 +51,13 @@ final class ShardCalls {
      */
     int requiredShardCount;
 
-    Pending(long id, int shard, ShardRequest.Builder request, long now) {
+    Pending(long id, int shard, ShardRequest.Builder request, Cancellation cancellation, long now) {
       this.id = id;
       this.shard = shard;
       this.request = request;
+      this.cancellation = cancellation;
       this.startNanos = now;
+      this.timeoutStartNanos = now;
     }
 
     void fail(RequestException error) {
@@ -93,14 +100,25 @@ final class ShardCalls {
 
   /** Call it in the same task of the node loop that has read the shard map. */
   CompletableFuture<ShardReply> call(int shard, ShardRequest.Builder request) {
-    return call(shard, request, shardCount.getAsInt());
+    return call(shard, request, Cancellation.NONE);
+  }
+
+  /** A cancelled call is no longer repeated, which ends it at the leader too. */
+  CompletableFuture<ShardReply> call(
+      int shard, ShardRequest.Builder request, Cancellation cancellation) {
+    return startCall(shard, request.setShardCount(shardCount.getAsInt()), cancellation);
   }
 
   /** {@code routedShardCount} is that of the shard map by which the caller has chosen the shard. */
   CompletableFuture<ShardReply> call(
       int shard, ShardRequest.Builder request, int routedShardCount) {
-    request.setShardCount(routedShardCount);
-    Pending pending = new Pending(lastId.incrementAndGet(), shard, request, loop.getNanoTime());
+    return startCall(shard, request.setShardCount(routedShardCount), Cancellation.NONE);
+  }
+
+  private CompletableFuture<ShardReply> startCall(
+      int shard, ShardRequest.Builder request, Cancellation cancellation) {
+    Pending pending =
+        new Pending(lastId.incrementAndGet(), shard, request, cancellation, loop.getNanoTime());
     loop.execute(
         () -> {
           calls.put(pending.id, pending);
@@ -148,7 +166,12 @@ final class ShardCalls {
     } else if (!reply.hasError()) {
       calls.remove(pending.id);
       pending.future.complete(reply);
-    } else if (isRetryable(reply.getError().getCode())) {
+    } else if (reply.getIsRunning()) {
+      pending.lastError = new RequestException(reply.getError());
+      pending.timeoutStartNanos = loop.getNanoTime();
+    } else if (isChange(pending.request)
+        ? isRetryable(reply.getError().getCode())
+        : reply.getError().getCode() == ErrorCode.ERROR_CODE_UNAVAILABLE) {
       pending.lastError = new RequestException(reply.getError());
       pending.resendNanos = loop.getNanoTime() + RETRY_NANOS;
     } else {
@@ -166,7 +189,9 @@ final class ShardCalls {
     long now = loop.getNanoTime();
     for (Pending pending : List.copyOf(calls.values())) {
       long timeoutNanos = isChange(pending.request) ? CHANGE_TIMEOUT_NANOS : readTimeoutNanos;
-      if (now - pending.startNanos >= timeoutNanos
+      if (now - pending.timeoutStartNanos >= timeoutNanos
+          || now - pending.startNanos >= RUNNING_TIMEOUT_NANOS
+          || pending.cancellation.isCancelled()
           || !isHealthy
           || (pending.requiredShardCount > 0
               && pending.requiredShardCount <= shardCount.getAsInt())) {

@@ -33,15 +33,39 @@ final class CycleDetector {
   private static final byte RECENT_PROBE_COUNT = 5;
   private static final int MAX_UNANSWERED_PROBE_COUNT = 4;
   private static final int MAX_NAMED_KEYS = 64;
+  private static final int SHORT_PATH_FEATURE_LEVEL = 1;
+
+  /** Starts fewer probes while those of other shards arrive, so that depth adds no load. */
+  private static final class ProbeTimers {
+    private static final int MAX_HOP_COUNT = 100 * MAX_PROBES_PER_TICK;
+
+    final TaskTimers timers;
+    // The hops of probes that later ticks have yet to account for.
+    private int hopCount;
+
+    ProbeTimers(TaskTimers timers) {
+      this.timers = timers;
+    }
+
+    void recordHop() {
+      hopCount = Math.min(MAX_HOP_COUNT, hopCount + 1);
+    }
+
+    void startDueProbes(long now) {
+      timers.runDueActions(now, Math.max(1, MAX_PROBES_PER_TICK - hopCount));
+      hopCount = Math.max(0, hopCount - MAX_PROBES_PER_TICK);
+    }
+  }
 
   private final LeaderTerm term;
+  private final ShardRouter router;
   private final TaskTable tasks;
   private final InputWaits waits;
   private final ParkedFacts parkedFacts;
   private final ShardChannels channels;
   private final LongPredicate hasSubscribers;
-  private final TaskTimers recentTimers;
-  private final TaskTimers laterTimers;
+  private final ProbeTimers recentTimers;
+  private final ProbeTimers laterTimers;
   private int lastTimerId;
   // The probes of the last page of parked facts that later ticks have yet to account for.
   private int parkedProbeCount;
@@ -54,13 +78,14 @@ final class CycleDetector {
       ParkedFacts parkedFacts,
       LongPredicate hasSubscribers) {
     this.term = term;
+    this.router = router;
     this.tasks = tasks;
     this.waits = waits;
     this.parkedFacts = parkedFacts;
     this.channels = new ShardChannels(term, router, ShardMessageKind.SHARD_MESSAGE_KIND_PROBES);
     this.hasSubscribers = hasSubscribers;
-    this.recentTimers = new TaskTimers(term.loop());
-    this.laterTimers = new TaskTimers(term.loop());
+    this.recentTimers = new ProbeTimers(new TaskTimers(term.loop()));
+    this.laterTimers = new ProbeTimers(new TaskTimers(term.loop()));
   }
 
   /** Probes with growing delays while the task stays WAITING, and another waits for it. */
@@ -97,7 +122,7 @@ final class CycleDetector {
     int timerId = lastTimerId;
     task.probeTimerId = timerId;
     (isRecent(task) ? recentTimers : laterTimers)
-        .addTimer(
+        .timers.addTimer(
             task,
             delayNanos,
             () -> {
@@ -150,7 +175,7 @@ final class CycleDetector {
         skipHint(task);
       }
     } else if (!probe.getHasHint() && !isBlockedByHint(task)) {
-      reportCycle(task, path);
+      reportCycle(task, probe);
     } else if (!probe.getIsSecondLap()) {
       forwardProbe(task, CycleProbe.newBuilder().addPath(path.getFirst()).setIsSecondLap(true));
       skipHint(task);
@@ -199,9 +224,11 @@ final class CycleDetector {
     }
   }
 
-  private void reportCycle(Task task, List<String> path) {
-    List<String> keys = path.subList(0, Math.min(path.size(), MAX_NAMED_KEYS));
-    String rest = keys.size() < path.size() ? " -> ... (" + (path.size() - 1) + " facts)" : "";
+  private void reportCycle(Task task, CycleProbe probe) {
+    List<String> keys =
+        probe.getPathList().subList(0, Math.min(probe.getPathCount(), MAX_NAMED_KEYS));
+    int keyCount = probe.getPathCount() + probe.getOmittedKeyCount();
+    String rest = keys.size() < keyCount ? " -> ... (" + (keyCount - 1) + " facts)" : "";
     Attempt attempt = Objects.requireNonNull(task.attempt);
     attempt.cycleFailure = "dependency cycle: " + String.join(" -> ", keys) + rest;
     attempt.unansweredProbeCount = 0;
@@ -230,7 +257,31 @@ final class CycleDetector {
 
   private void sendProbe(CycleProbe.Builder probe, int shard, boolean isHint) {
     probe.setHasHint(probe.getHasHint() || isHint);
+    if (probe.getPathCount() > 2) {
+      (probe.getIsRecent() ? recentTimers : laterTimers).recordHop();
+    }
+    if (router.getFeatureLevel() >= SHORT_PATH_FEATURE_LEVEL) {
+      shortenPath(probe);
+    }
     channels.getChannel(shard).getBuilder(32 * probe.getPathCount()).addProbes(probe);
+  }
+
+  /**
+   * Keeps the named keys, one later key and the last key. As in Brent's algorithm, the later key is
+   * replaced at each power of two, so a probe that enters a cycle of other facts still meets it.
+   */
+  static void shortenPath(CycleProbe.Builder probe) {
+    if (probe.getPathCount() <= MAX_NAMED_KEYS + 2) {
+      return;
+    }
+    List<String> path = List.copyOf(probe.getPathList());
+    int keyCount = path.size() + probe.getOmittedKeyCount();
+    probe
+        .clearPath()
+        .addAllPath(path.subList(0, MAX_NAMED_KEYS))
+        .addPath(path.get(Integer.bitCount(keyCount) == 1 ? path.size() - 2 : MAX_NAMED_KEYS))
+        .addPath(path.getLast())
+        .setOmittedKeyCount(keyCount - probe.getPathCount());
   }
 
   private boolean isBlockedByHint(Task task) {
@@ -244,8 +295,8 @@ final class CycleDetector {
   }
 
   void tick(long now) {
-    recentTimers.runDueActions(now, MAX_PROBES_PER_TICK);
-    laterTimers.runDueActions(now, MAX_PROBES_PER_TICK);
+    recentTimers.startDueProbes(now);
+    laterTimers.startDueProbes(now);
     parkedProbeCount = Math.max(0, parkedProbeCount - MAX_PROBES_PER_TICK);
     if (parkedProbeCount == 0) {
       parkedFacts.checkWaits(now, this::probeParkedFact);

@@ -132,6 +132,9 @@ final class RootState {
   private EntryRows startRevision(long revision, RootEntry entry, int expectedRowCount) {
     termHistory = termHistory.withRevision(revision, entry.getTermId());
     table.setClockMillis(entry.getClockMs());
+    if (layout.getFeatureLevel() >= LastWrites.FEATURE_LEVEL) {
+      history.enableLastWrites(revision);
+    }
     return new EntryRows(table, revision, entry, layout.getFeatureLevel(), expectedRowCount);
   }
 

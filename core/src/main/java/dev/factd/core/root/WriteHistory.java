@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  * its client. It is replicated state. Runs on the node loop.
  */
 final class WriteHistory {
-  // In a snapshot, these bits of the count say that KeyClaims follow the results, and that the
-  // results are of format 4.
+  // In a snapshot, these bits of the count say that KeyClaims follow the results, that the
+  // results are of format 4, and that LastWrites come last.
   private static final int CLAIMS_FLAG = Integer.MIN_VALUE;
   private static final int BLOCKS_FLAG = 1 << 30;
-  private static final int COUNT_MASK = BLOCKS_FLAG - 1;
+  private static final int LAST_WRITES_FLAG = 1 << 29;
+  private static final int COUNT_MASK = LAST_WRITES_FLAG - 1;
 
   // Salts of the claims that refuse an abandoned write's change of a key, or its condition on one.
   private static final long CHANGE_FENCE = 0x9E3779B97F4A7C15L;
@@ -49,13 +50,20 @@ final class WriteHistory {
     return hashPair(id.getClientId(), id.getSequence());
   }
 
+  /** Keeps the {@link LastWrites} from {@code revision} on, unless it does so already. */
+  void enableLastWrites(long revision) {
+    if (results.lastWrites == null) {
+      results.lastWrites = new LastWrites(revision - 1);
+    }
+  }
+
   @Nullable WriteResponse findResult(WriteId id) {
     return results.findResult(id);
   }
 
   /** Whether an earlier attempt of this write may have left the history. */
   boolean isExpired(WriteId id) {
-    return id.getBaseRevision() < results.getEvictedThrough() || claims.isExpired(id);
+    return results.isExpired(id) || claims.isExpired(id);
   }
 
   /** If not, no write has overtaken or fenced this one. That holds for most writes. */
@@ -206,10 +214,17 @@ final class WriteHistory {
 
   void writeTo(DataOutputStream output) throws IOException {
     output.writeLong(results.getEvictedThrough());
-    output.writeInt(results.getSize() | BLOCKS_FLAG | (claims.isEmpty() ? 0 : CLAIMS_FLAG));
+    output.writeInt(
+        results.getSize()
+            | BLOCKS_FLAG
+            | (claims.isEmpty() ? 0 : CLAIMS_FLAG)
+            | (results.lastWrites == null ? 0 : LAST_WRITES_FLAG));
     results.writeEntries(output);
     if (!claims.isEmpty()) {
       claims.writeTo(output);
+    }
+    if (results.lastWrites != null) {
+      results.lastWrites.writeTo(output);
     }
   }
 
@@ -219,8 +234,9 @@ final class WriteHistory {
     for (int count = header & COUNT_MASK; count > 0; count--) {
       results.readEntry(input, (header & BLOCKS_FLAG) != 0);
     }
-    return new WriteHistory(
-        results, (header & CLAIMS_FLAG) != 0 ? KeyClaims.readFrom(input) : new KeyClaims());
+    KeyClaims claims = (header & CLAIMS_FLAG) != 0 ? KeyClaims.readFrom(input) : new KeyClaims();
+    results.lastWrites = (header & LAST_WRITES_FLAG) != 0 ? LastWrites.readFrom(input) : null;
+    return new WriteHistory(results, claims);
   }
 
   /** Consumes the same bytes as {@link #readFrom}, and returns an empty history. */
@@ -231,6 +247,9 @@ final class WriteHistory {
         (long) WriteResults.getEntryBytes((header & BLOCKS_FLAG) != 0) * (header & COUNT_MASK));
     if ((header & CLAIMS_FLAG) != 0) {
       KeyClaims.skipEncoding(input);
+    }
+    if ((header & LAST_WRITES_FLAG) != 0) {
+      LastWrites.skipEncoding(input);
     }
     return new WriteHistory(0);
   }

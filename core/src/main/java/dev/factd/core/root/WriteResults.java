@@ -43,6 +43,9 @@ final class WriteResults {
   private static final int KEPT_VERSION_FLAG = 1 << 6;
 
   private HistoryRing ring = new HistoryRing(FIELD_COUNT);
+  // Null below its feature level.
+  @Nullable LastWrites lastWrites;
+
   private long evictedThrough;
   private int oldEntryCount;
   // The last search of a block, which the next write usually repeats. Valid until an entry is
@@ -79,21 +82,36 @@ final class WriteResults {
   }
 
   long estimateHeapBytes() {
-    return ring.estimateHeapBytes();
+    return ring.estimateHeapBytes() + (lastWrites == null ? 0 : lastWrites.estimateHeapBytes());
   }
 
   boolean hasResult(WriteId id) {
-    return findSlot(id) != NO_SLOT;
+    return findSlot(id) != NO_SLOT || findEvictedWrite(id) != null;
+  }
+
+  /** Whether an earlier attempt of this write may have been evicted. */
+  boolean isExpired(WriteId id) {
+    return id.getBaseRevision() < evictedThrough
+        && (lastWrites == null || !lastWrites.isNewWrite(id));
+  }
+
+  private LastWrites.@Nullable LastWrite findEvictedWrite(WriteId id) {
+    return lastWrites == null || id.getBaseRevision() >= evictedThrough
+        ? null
+        : lastWrites.findWrite(id);
   }
 
   @Nullable WriteResponse findResult(WriteId id) {
     int slot = findSlot(id);
-    if (slot == NO_SLOT) {
-      return null;
+    if (slot != NO_SLOT) {
+      return decodeResult(ring.getField(slot, REVISION_FIELD), ring.getField(slot, RESULT_FIELD));
     }
-    long result = ring.getField(slot, RESULT_FIELD);
-    WriteResponse.Builder response =
-        WriteResponse.newBuilder().setRevision(ring.getField(slot, REVISION_FIELD));
+    LastWrites.LastWrite last = findEvictedWrite(id);
+    return last == null ? null : decodeResult(last.revision(), last.result());
+  }
+
+  private static WriteResponse decodeResult(long revision, long result) {
+    WriteResponse.Builder response = WriteResponse.newBuilder().setRevision(revision);
     if ((result & KEPT_VERSION_FLAG) != 0) {
       return response
           .setOutcome(WriteOutcome.WRITE_OUTCOME_APPLIED)
@@ -154,6 +172,9 @@ final class WriteResults {
         hasKeptVersion
             ? response.getVersion() << FAILED_INDEX_SHIFT | KEPT_VERSION_FLAG
             : (long) response.getFailedIndex() << FAILED_INDEX_SHIFT | response.getOutcomeValue();
+    if (lastWrites != null) {
+      lastWrites.recordResult(id, response.getRevision(), result);
+    }
     if (formatVersion < 4) {
       addEntry(WriteHistory.hashWriteId(id), response.getRevision(), result, 0);
     } else {
@@ -187,6 +208,9 @@ final class WriteResults {
   WriteResponse markOverwritten(WriteId id, WriteResponse response, boolean isRevisionReserved) {
     long result =
         response.getOutcomeValue() | OVERWRITTEN_FLAG | (isRevisionReserved ? RESERVED_FLAG : 0);
+    if (lastWrites != null) {
+      lastWrites.recordResult(id, response.getRevision(), result);
+    }
     int slot = findSlot(id);
     if (slot != NO_SLOT
         && (ring.getField(slot, BLOCK_FIELD) & OWN_WRITES_MASK & ~getBit(id)) == 0) {
@@ -226,10 +250,13 @@ final class WriteResults {
     ring.setField(slot, BLOCK_FIELD, block);
   }
 
-  /** Returns a copy that supports only {@link #writeEntries} and the two counters. */
+  /**
+   * Returns a copy that supports only {@link #writeEntries}, its last writes and the two counters.
+   */
   WriteResults copyForSnapshot() {
     WriteResults copy = new WriteResults(evictedThrough);
     copy.ring = ring.copyForSnapshot();
+    copy.lastWrites = lastWrites == null ? null : lastWrites.copyForSnapshot();
     return copy;
   }
 

@@ -119,10 +119,10 @@ final class EngineView implements RepairEngine, RepairView {
   }
 
   @Override
-  public IntArrayList findDependentTags(long keyHash) {
+  public IntArrayList findDependentTags(long keyHash, int maxCount) {
     DependentSearch search = leader.repairs.getIndex().createSearch();
     search.addKey(keyHash);
-    return search.collectAllTags();
+    return search.collectTags(maxCount);
   }
 
   @Override

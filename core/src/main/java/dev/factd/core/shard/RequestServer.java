@@ -1,9 +1,12 @@
 package dev.factd.core.shard;
 
+import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.fact.SplitState;
 import dev.factd.core.log.LogReservation;
+import dev.factd.core.log.TermLoop;
 import dev.factd.core.notice.SubscriptionRequests;
+import dev.factd.core.table.Pages;
 import dev.factd.core.wire.FunctionQuery;
 import dev.factd.core.wire.ShardReply;
 import dev.factd.core.wire.ShardRequest;
@@ -11,23 +14,21 @@ import dev.factd.core.wire.SplitPart;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.ErrorDetail;
-import dev.factd.protocol.ExplainResponse;
 import dev.factd.protocol.Limits;
 import java.util.Locale;
 import java.util.function.Consumer;
 
 /** Dispatches the requests that nodes send to a shard leader. Runs on the shard loop. */
 final class RequestServer {
-  // Leaves capacity for the peer message around it.
-  private static final int MAX_EXPLAIN_BYTES = Limits.MAX_MESSAGE_BYTES - (1 << 20);
-
   private final ShardLeader leader;
   private final CallHistory calls;
+  private final ReadQueue reads;
   private final SubscriptionRequests subscriptions;
 
-  RequestServer(ShardLeader leader) {
+  RequestServer(ShardLeader leader, TermLoop loop) {
     this.leader = leader;
     calls = new CallHistory(leader);
+    reads = new ReadQueue(leader.shard, loop);
     subscriptions =
         new SubscriptionRequests(
             leader.shard, leader.log, leader.store.getOutbox(), leader.delivery);
@@ -52,13 +53,25 @@ final class RequestServer {
       // Until the layout has ended that permission, the shard may start empty again.
       refuseRequest(replier);
     } else if (request.hasDefine()) {
-      calls.runOnce(request, replier, recordingReplier -> serveRequest(request, recordingReplier));
+      calls.runOnce(
+          request,
+          replier,
+          recordingReplier -> serveRequest(request, Cancellation.NONE, recordingReplier));
+    } else if (request.hasExplain() || request.hasScan() || request.getInspection().hasList()) {
+      reads.submitRead(
+          request,
+          request.hasExplain()
+              ? leader.inspector.estimateExplanationCost(request.getExplain().getKey())
+              : Pages.PAGE_SIZE,
+          replier,
+          (cancellation, onReply) -> serveRequest(request, cancellation, onReply));
     } else {
-      serveRequest(request, replier);
+      serveRequest(request, Cancellation.NONE, replier);
     }
   }
 
-  private void serveRequest(ShardRequest request, Consumer<ShardReply.Builder> replier) {
+  private void serveRequest(
+      ShardRequest request, Cancellation cancellation, Consumer<ShardReply.Builder> replier) {
     ShardReply.Builder reply = ShardReply.newBuilder();
     Runnable refuse = () -> refuseRequest(replier);
     switch (request.getRequestCase()) {
@@ -71,10 +84,7 @@ final class RequestServer {
                   leader.repairs.getDefinitions().findCollisions(request.getCollisionQuery())));
       case FUNCTION_QUERY -> replier.accept(checkFunctions(request.getFunctionQuery()));
       case EXPLAIN ->
-          leader.inspector.explain(
-              request.getExplain().getKey(),
-              response -> replier.accept(createExplainReply(response)),
-              refuse);
+          leader.inspector.explain(request.getExplain().getKey(), cancellation, replier, refuse);
       case SCAN ->
           leader.inspector.scanFacts(
               request.getScan(),
@@ -127,19 +137,6 @@ final class RequestServer {
     } catch (RequestException e) {
       replier.accept(ShardReply.newBuilder().setError(e.getDetail()));
     }
-  }
-
-  private static ShardReply.Builder createExplainReply(ExplainResponse response) {
-    return response.getSerializedSize() <= MAX_EXPLAIN_BYTES
-        ? ShardReply.newBuilder().setExplain(response)
-        : createErrorReply(
-            ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
-            String.format(
-                Locale.ROOT,
-                "the explanation has %d bytes, for %d evidence records; the limit is %d. Explain the fact's inputs",
-                response.getSerializedSize(),
-                response.getTransitiveEvidenceCount(),
-                MAX_EXPLAIN_BYTES));
   }
 
   static ShardReply.Builder createErrorReply(ErrorCode code, String message) {

@@ -18,6 +18,7 @@ import dev.factd.core.wire.ShardRequest;
 import dev.factd.protocol.ShardMap;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard replica needs from its node. Any thread may call it. */
@@ -56,6 +57,12 @@ public interface ShardHost {
   Collection<WorkerSession> getWorkerSessions();
 
   CrashBackoff getCrashBackoff();
+
+  /** Returns the cluster's {@link dev.factd.core.placement.FeatureLevel}. */
+  int getFeatureLevel();
+
+  /** Returns the executor that builds the node's large explanations, one at a time. */
+  Executor getExplanationExecutor();
 
   InputCopies getInputCopies();
 

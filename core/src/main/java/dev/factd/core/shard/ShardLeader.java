@@ -101,9 +101,11 @@ public final class ShardLeader implements LeaderLog.Listener {
             () -> host.getBarrier().getPacing().getFlushIntervalNanos(),
             repairHost,
             getBudgets());
-    inspector = new FactInspector(shard, loop, evidence, store, log, view);
+    inspector =
+        new FactInspector(
+            shard, loop, evidence, store, log, view, host.getExplanationExecutor(), getBudgets());
     rollouts = new FollowedRollouts(leaderTerm, view);
-    requests = new RequestServer(this);
+    requests = new RequestServer(this, loop);
     handoff = new ShardHandoff(leaderTerm, host, replica::stopRole);
   }
 
@@ -126,6 +128,11 @@ public final class ShardLeader implements LeaderLog.Listener {
     @Override
     public @Nullable FactStore getLocalStore(int otherShard) {
       return replica.host.getLocalStore(otherShard);
+    }
+
+    @Override
+    public int getFeatureLevel() {
+      return replica.host.getFeatureLevel();
     }
 
     @Override

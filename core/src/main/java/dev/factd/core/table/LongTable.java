@@ -9,6 +9,7 @@ import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.StampedLock;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * and a tag range is a scan cursor that survives growth.
  *
  * <p>A large table has partitions, each for an equal range of tags. Their sizes differ, so that
- * they grow at different times and no put copies the whole table.
+ * they grow at different times and no put copies the whole table. A small table is divided too if
+ * its hashes cluster, as those of a rollout's step or of a scan do.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 public final class LongTable {
@@ -37,6 +39,13 @@ public final class LongTable {
   // Hashes that arrive in table order, as in a split or an import of a scan, fill one end of an
   // array that is sized by their count. So a long probe also grows it, down to the minimum load.
   private static final double MIN_LOAD_FACTOR = 1.0 / 64;
+
+  // Uniform hashes have longer probes too, so this only starts a test for clustering.
+  private static final int MIN_CLUSTERED_PROBE_LENGTH = 64;
+
+  // The empty ranges share a partition of one slot, which no put fills.
+  private static final int SHARED_SLOT_COUNT = 1;
+  private static final int MIN_SLOT_COUNT = 8;
 
   /** The words of a slot, and how densely slots are filled. */
   private record Layout(
@@ -127,6 +136,7 @@ public final class LongTable {
     if (isEmpty) {
       return 0;
     }
+    WorkCounter.addSteps(WorkCounter.SEARCH_STEP_COUNT);
     long stamp = removalLock.tryOptimisticRead();
     long value = find(hash, word);
     return removalLock.validate(stamp) ? value : findWithLock(hash, word);
@@ -180,7 +190,12 @@ public final class LongTable {
 
   /** A table without stamps ignores {@code stamp}. */
   long put(long hash, long value, long stamp) {
+    WorkCounter.addSteps(WorkCounter.SEARCH_STEP_COUNT);
     Partition[] arrays = partitions;
+    while (arrays[getPartition(arrays, hash)].slotCount == SHARED_SLOT_COUNT) {
+      grow(getPartition(arrays, hash));
+      arrays = partitions;
+    }
     int partition = getPartition(arrays, hash);
     Partition array = arrays[partition];
     int index = findSlot(arrays, array, hash);
@@ -195,10 +210,15 @@ public final class LongTable {
       }
       write(array, index, hash);
       size++;
-      boolean isProbeLong =
-          getDistance(array, getHome(arrays, array, hash), index)
-              > layout.maxProbeLength * array.wordCount;
-      if (++partitionSizes[partition]
+      partitionSizes[partition]++;
+      int home = getHome(arrays, array, hash);
+      int distance = getDistance(array, home, index);
+      boolean isProbeLong = distance > layout.maxProbeLength * array.wordCount;
+      int partitionCount =
+          size > MAX_UNPARTITIONED_SIZE ? 1 : selectPartitionCount(arrays, array, home, distance);
+      if (partitionCount > arrays.length) {
+        divideTable(partitionCount);
+      } else if (partitionSizes[partition]
           > array.slotCount * (isProbeLong ? MIN_LOAD_FACTOR : layout.maxLoadFactor)) {
         grow(partition);
       }
@@ -208,6 +228,7 @@ public final class LongTable {
 
   /** Returns the previous value, or 0. */
   public long remove(long hash) {
+    WorkCounter.addSteps(WorkCounter.SEARCH_STEP_COUNT);
     Partition[] arrays = partitions;
     int partition = getPartition(arrays, hash);
     Partition array = arrays[partition];
@@ -319,34 +340,78 @@ public final class LongTable {
     return toIndex - fromIndex + (toIndex < fromIndex ? array.length : 0);
   }
 
+  /**
+   * The hashes that a long probe passes are a cluster if few belong in its second half. Returns the
+   * number of partitions at which they would fill about one, or 1 without a cluster.
+   */
+  private static int selectPartitionCount(
+      Partition[] arrays, Partition array, int home, int distance) {
+    if (distance < MIN_CLUSTERED_PROBE_LENGTH * array.wordCount) {
+      return 1;
+    }
+    int probeLength = distance / array.wordCount;
+    int lateCount = 0;
+    LongSummaryStatistics tags = new LongSummaryStatistics();
+    for (int count = 0, index = home; count < probeLength; count++, index = getNext(array, index)) {
+      long hash = read(array, index);
+      int homeDistance = getDistance(array, home, getHome(arrays, array, hash));
+      lateCount += homeDistance > distance / 2 && homeDistance <= distance ? 1 : 0;
+      tags.accept(hash >>> 32);
+    }
+    long rangeCount = TAG_LIMIT / (tags.getMax() - tags.getMin() + 1);
+    return lateCount >= probeLength / 8
+        ? 1
+        : Integer.highestOneBit(Math.clamp(rangeCount, 1, FunctionBuckets.COUNT));
+  }
+
   private void grow(int partition) {
     Partition full = partitions[partition];
-    Partition[] arrays;
-    if (partitions.length == 1
-        && (size > MAX_UNPARTITIONED_SIZE || full.slotCount > MAX_UNPARTITIONED_SLOT_COUNT)) {
-      int[] sizes = new int[PARTITION_COUNT];
-      arrays = new Partition[PARTITION_COUNT];
-      // Keys can be chosen to fall in one partition, so each is sized for what it receives.
-      for (int index = 0; index < full.length; index += full.wordCount) {
-        sizes[getPartition(arrays, read(full, index))] += read(full, index) == 0 ? 0 : 1;
-      }
-      Arrays.setAll(arrays, index -> allocatePartition(index, sizes[index]));
-      partitionSizes = new int[arrays.length];
-    } else {
-      arrays = partitions.clone();
-      arrays[partition] = new Partition(full.wordCount, full.slotCount * layout.growthFactor);
-      partitionSizes[partition] = 0;
+    if (partitions.length != PARTITION_COUNT
+        && (size > MAX_UNPARTITIONED_SIZE
+            || (partitions.length == 1 && full.slotCount > MAX_UNPARTITIONED_SLOT_COUNT))) {
+      divideTable(PARTITION_COUNT);
+      return;
     }
-    for (int index = 0; index < full.length; index += full.wordCount) {
-      long hash = read(full, index);
-      if (hash != 0) {
-        int target = getPartition(arrays, hash);
-        copySlot(full, index, arrays[target], findSlot(arrays, arrays[target], hash));
-        partitionSizes[target]++;
+    Partition[] arrays = partitions.clone();
+    arrays[partition] =
+        new Partition(
+            full.wordCount, Math.max(MIN_SLOT_COUNT, full.slotCount * layout.growthFactor));
+    copySlots(full, arrays);
+    partitions = arrays;
+    long previousBytes = memoryBytes;
+    memoryBytes = previousBytes + arrays[partition].memory.byteSize() - full.memory.byteSize();
+  }
+
+  /** Replaces all partitions. Keys may fall in a few, so each is sized for what it receives. */
+  private void divideTable(int partitionCount) {
+    int[] sizes = new int[partitionCount];
+    Partition[] arrays = new Partition[partitionCount];
+    for (Partition source : partitions) {
+      for (int index = 0; index < source.length; index += source.wordCount) {
+        sizes[getPartition(arrays, read(source, index))] += read(source, index) == 0 ? 0 : 1;
       }
+    }
+    Partition empty = new Partition(layout.wordCount, SHARED_SLOT_COUNT);
+    Arrays.setAll(
+        arrays,
+        index ->
+            sizes[index] == 0 ? empty : allocatePartition(index % PARTITION_COUNT, sizes[index]));
+    for (Partition source : partitions) {
+      copySlots(source, arrays);
     }
     partitions = arrays;
+    partitionSizes = sizes;
     memoryBytes = sumMemoryBytes(arrays);
+  }
+
+  private static void copySlots(Partition source, Partition[] arrays) {
+    for (int index = 0; index < source.length; index += source.wordCount) {
+      long hash = read(source, index);
+      if (hash != 0) {
+        Partition target = arrays[getPartition(arrays, hash)];
+        copySlot(source, index, target, findSlot(arrays, target, hash));
+      }
+    }
   }
 
   private Partition[] allocatePartitions(int expectedSize, Executor allocator) {
@@ -367,7 +432,7 @@ public final class LongTable {
     double staggering = Math.pow(layout.growthFactor, (double) partition / PARTITION_COUNT);
     return new Partition(
         layout.wordCount,
-        layout.initialSlack * staggering * expectedSize / layout.maxLoadFactor + 8);
+        layout.initialSlack * staggering * expectedSize / layout.maxLoadFactor + MIN_SLOT_COUNT);
   }
 
   private static int findSlot(Partition[] arrays, Partition array, long hash) {
@@ -388,6 +453,7 @@ public final class LongTable {
   }
 
   private static int getNext(Partition array, int index) {
+    WorkCounter.addSteps(1);
     return index + array.wordCount == array.length ? 0 : index + array.wordCount;
   }
 

@@ -1,6 +1,5 @@
 package dev.factd.core.inspect;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.fact.Closure;
@@ -10,10 +9,8 @@ import dev.factd.core.fact.SegmentStore;
 import dev.factd.core.fact.TestNoticeLog;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.table.KeyHash;
-import dev.factd.testsupport.OpenBugException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many facts read one total, whose closure has a segment for each subtotal. */
 class ClosureMatcherCostTest {
@@ -28,13 +25,36 @@ class ClosureMatcherCostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a match discards the results of the segments that were searched before it",
-      withExceptions = OpenBugException.class)
   void searchWithAMatchTestsEachEntryAtMostOnce() {
     long testedCount = countTestedEntries("cost/18/0", Dependence.DEPENDENT);
 
-    assertBugIsFixed(() -> assertThat(testedCount).isLessThanOrEqualTo(ENTRY_COUNT));
+    assertThat(testedCount).isLessThanOrEqualTo(ENTRY_COUNT);
+  }
+
+  @Test
+  void searchOfALongChainContinuesInTheNextStep() {
+    SegmentStore segments = new FactStore(new EvidenceTable(), new TestNoticeLog()).getSegments();
+    ClosureBuilder builder = new ClosureBuilder();
+    for (int segmentId = 1; segmentId <= 10_000; segmentId++) {
+      builder.addEntry(segmentId, 1);
+      segments.addPending(segmentId, builder.takeBytes());
+      builder.addSegment(segmentId);
+    }
+    Closure closure = builder.takeClosure();
+    StepBudget budget = new StepBudget();
+    AtomicLong testedCount = new AtomicLong();
+    ClosureMatcher matcher =
+        new ClosureMatcher(
+            segments, (hash, _) -> testedCount.incrementAndGet() > 0 && hash == 1, null, budget);
+
+    int stepCount = 1;
+    for (; matcher.matchClosure(closure) == Dependence.UNFINISHED; stepCount++) {
+      budget.startStep();
+    }
+
+    assertThat(stepCount).isBetween(5, 20);
+    assertThat(matcher.matchClosure(closure)).isEqualTo(Dependence.DEPENDENT);
+    assertThat(testedCount.get()).isEqualTo(10_000);
   }
 
   private static long countTestedEntries(String key, Dependence expectedDependence) {

@@ -1,17 +1,15 @@
 package dev.factd.core.root;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry after a failover of 5 s, in which the cluster applies 250,000 writes a second. */
 class RetryHistorySpanTest {
@@ -25,17 +23,15 @@ class RetryHistorySpanTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only consecutive writes of one client share an entry of the bounded history",
-      withExceptions = OpenBugException.class)
   void retryGetsItsResultAfterTheWritesOfManyClients() {
     WriteOutcome outcome = retryAfterWrites(WRITES_PER_ENTRY);
 
-    assertBugIsFixed(() -> assertThat(outcome).isEqualTo(WriteOutcome.WRITE_OUTCOME_APPLIED));
+    assertThat(outcome).isEqualTo(WriteOutcome.WRITE_OUTCOME_APPLIED);
   }
 
   private static WriteOutcome retryAfterWrites(int clientCount) {
     RootState state = new RootState(new EvidenceTable());
+    state.layout = ClusterLayout.newBuilder().setFeatureLevel(LastWrites.FEATURE_LEVEL).build();
     List<LoggedWrite> retriedWrite = List.of(createWrite(clientCount + 1, 1, 0));
     assertThat(applyWrites(state, retriedWrite)).isEqualTo(WriteOutcome.WRITE_OUTCOME_APPLIED);
     for (int firstIndex = 0;

@@ -126,6 +126,49 @@ class WriteHistoryTest {
     }
   }
 
+  @Test
+  void lastWriteOfAClientOutlastsTheRing() throws IOException {
+    history.enableLastWrites(1);
+    WriteResponse response = createResponse(7, 0);
+    history.results.addResult(createId(1, 5), response, 4);
+    WriteResponse overwritten = history.results.markOverwritten(createId(1, 5), response, true);
+    history.results.addResult(createId(1, 4), createResponse(8, 1), 4);
+    addResults(HistoryRing.CAPACITY, 10);
+
+    for (WriteHistory replica : List.of(history, copyThroughSnapshot())) {
+      assertThat(replica.findResult(createId(1, 5))).isEqualTo(overwritten);
+      assertThat(replica.findResult(createId(1, 4))).isNull();
+      assertThat(replica.isExpired(createId(1, 4))).isTrue();
+      assertThat(replica.isExpired(createId(1, 6))).isFalse();
+      assertThat(replica.isExpired(createId(2, 1))).isFalse();
+    }
+  }
+
+  @Test
+  void writeOfAnEvictedOrUntrackedClientExpires() throws IOException {
+    history.results.addResult(createId(1, 5), createResponse(7, 0), 4);
+    history.enableLastWrites(8);
+    history.results.addResult(createId(2, 5), createResponse(8, 0), 4);
+    addResults(HistoryRing.CAPACITY, LastWrites.MAX_CLIENT_COUNT - 1);
+    WriteId trackedId = createId(2, 5).toBuilder().setBaseRevision(7).build();
+
+    assertThat(history.isExpired(createId(1, 5))).isTrue();
+    assertThat(history.findResult(trackedId)).isNotNull();
+
+    history.results.addResult(createId(3, 1), createResponse(Integer.MAX_VALUE, 0), 4);
+
+    assertThat(copyThroughSnapshot().findResult(trackedId)).isNull();
+    assertThat(copyThroughSnapshot().isExpired(trackedId)).isTrue();
+  }
+
+  /** Adds results with a revision each, for the clients from 100 on. */
+  private void addResults(int resultCount, int clientCount) {
+    for (int index = 0; index < resultCount; index++) {
+      history.results.addResult(
+          createId(100 + index % clientCount, index), createResponse(9 + index, 0), 4);
+    }
+  }
+
   private static WriteResponse createResponse(long revision, int failedIndex) {
     return WriteResults.buildResponse(
         WriteResponse.newBuilder()

@@ -1,12 +1,13 @@
 package dev.factd.core.table;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.factd.testsupport.OpenBugException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A step of a rollout adds the facts of a few buckets to the table of a shard's backlog. */
 class RolloutProbeLengthTest {
@@ -19,13 +20,31 @@ class RolloutProbeLengthTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the same bits of a hash select its bucket and its slot",
-      withExceptions = OpenBugException.class)
   void factsOfOneRolloutStepHaveShortProbes() {
     long probeLength = measureMeanProbeLength(4);
 
-    assertBugIsFixed(() -> assertThat(probeLength).isLessThan(MAX_MEAN_PROBE_LENGTH));
+    assertThat(probeLength).isLessThan(MAX_MEAN_PROBE_LENGTH);
+  }
+
+  @Test
+  void tableOfClusteredHashesKeepsItsEntriesAndTheirOrder() {
+    SplittableRandom random = new SplittableRandom(1);
+    long[] hashes =
+        LongStream.concat(random.longs(3_000).map(hash -> hash >>> 9), random.longs(3_000))
+            .toArray();
+    LongTable table = new LongTable(0);
+    Arrays.stream(hashes).forEach(hash -> table.put(hash, hash));
+    Arrays.stream(hashes).limit(1_000).forEach(table::remove);
+
+    LongArrayList scanned = new LongArrayList();
+    long cursor = 0;
+    do {
+      cursor = table.collectPage(cursor, 100, scanned);
+    } while (cursor != 0);
+
+    assertThat(scanned.longStream().map(table::get).sorted().toArray())
+        .isEqualTo(Arrays.stream(hashes).skip(1_000).sorted().toArray());
+    assertThat(table.getMemoryBytes()).isLessThan(64L * hashes.length);
   }
 
   private static long measureMeanProbeLength(int bucketCount) {

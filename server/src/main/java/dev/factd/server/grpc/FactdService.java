@@ -87,7 +87,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   @Override
   public void get(GetRequest request, StreamObserver<GetResponse> observer) {
     pinConnection();
-    sendReadResult(getAuthorizedNode().getEvidence(request), observer);
+    sendReadResult(getAuthorizedNode().getEvidence(request, getCancellation()), observer);
   }
 
   @Override
@@ -113,7 +113,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
 
   @Override
   public void explain(ExplainRequest request, StreamObserver<ExplainResponse> observer) {
-    sendReadResult(getAuthorizedNode().explain(request), observer);
+    sendReadResult(getAuthorizedNode().explain(request, getCancellation()), observer);
   }
 
   @Override
@@ -152,7 +152,7 @@ final class FactdService extends FactdGrpc.FactdImplBase {
   @Override
   public void scanEvidence(
       ScanEvidenceRequest request, StreamObserver<ScanEvidenceResponse> observer) {
-    sendReadResult(getAuthorizedNode().scanEvidence(request), observer);
+    sendReadResult(getAuthorizedNode().scanEvidence(request, getCancellation()), observer);
   }
 
   @Override

@@ -96,7 +96,8 @@ final class ApiRoutes {
 
   private void getEvidence(HttpCall call) throws IOException {
     GetRequest request = GetRequest.newBuilder().addKeys(call.getKey()).build();
-    EvidenceRecord record = call.authorize(node).getEvidence(request).join().getRecords(0);
+    EvidenceRecord record =
+        call.authorize(node).getEvidence(request, Cancellation.NONE).join().getRecords(0);
     call.sendJson(record.getVersion() == 0 ? 404 : 200, record);
   }
 
@@ -144,14 +145,17 @@ final class ApiRoutes {
 
   private void getBatch(HttpCall call) throws IOException {
     sendResult(
-        call, call.authorize(node).getEvidence(call.mergeBody(GetRequest.newBuilder()).build()));
+        call,
+        call.authorize(node)
+            .getEvidence(call.mergeBody(GetRequest.newBuilder()).build(), Cancellation.NONE));
   }
 
   private void scanEvidence(HttpCall call) throws IOException {
     sendResult(
         call,
         call.authorize(node)
-            .scanEvidence(call.mergeParameters(ScanEvidenceRequest.newBuilder()).build()));
+            .scanEvidence(
+                call.mergeParameters(ScanEvidenceRequest.newBuilder()).build(), Cancellation.NONE));
   }
 
   private void scanFacts(HttpCall call) throws IOException {
@@ -215,7 +219,7 @@ final class ApiRoutes {
   private void explainFact(HttpCall call) throws IOException {
     ExplainResponse response =
         call.authorize(node)
-            .explain(ExplainRequest.newBuilder().setKey(call.getKey()).build())
+            .explain(ExplainRequest.newBuilder().setKey(call.getKey()).build(), Cancellation.NONE)
             .join();
     call.sendJson(response.getStatus() == FactStatus.FACT_STATUS_NOT_FOUND ? 404 : 200, response);
   }

@@ -3,6 +3,7 @@ package dev.factd.server.runtime;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import dev.factd.consensus.ConsensusFactory;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.EventLoop;
@@ -60,6 +61,7 @@ public final class ServerEnvironment implements Environment {
    */
   private static final int MAX_SHARD_LINK_NODE_COUNT = 11;
 
+  private static final int MAX_INLINE_REPLY_BYTES = 4 << 20;
   private static final int CHANNEL = PeerTransport.FIRST_CHANNEL;
 
   private final EventLoops loops;
@@ -106,9 +108,26 @@ public final class ServerEnvironment implements Environment {
     transport.setHandler(
         CHANNEL,
         (senderId, payload) -> {
+          if (isLargeReply(payload)) {
+            getBackgroundExecutor().execute(() -> deliverLargeReply(node, senderId, payload));
+            return;
+          }
           PeerMessage message = parseMessage(payload);
           FatalErrors.runOrHalt(() -> node.receiveMessage(senderId, message));
         });
+  }
+
+  /** The decoding of a large explanation would delay the heartbeats on the reading thread. */
+  private static boolean isLargeReply(byte[] payload) {
+    return payload.length > MAX_INLINE_REPLY_BYTES
+        && WireFormat.getTagFieldNumber(payload[0]) == PeerMessage.SHARD_REPLY_FIELD_NUMBER;
+  }
+
+  private static void deliverLargeReply(NodeApi node, int senderId, byte[] payload) {
+    PeerMessage message = parseMessage(payload);
+    // The message caches its size, which the node loop needs.
+    var _ = message.getSerializedSize();
+    FatalErrors.runOrHalt(() -> node.receiveMessage(senderId, message));
   }
 
   private static PeerMessage parseMessage(byte[] payload) {

@@ -86,10 +86,10 @@ public record AuthorizedNode(NodeApi node, Caller caller) {
         () -> node.define(request, cancellation));
   }
 
-  public CompletableFuture<GetResponse> getEvidence(GetRequest request) {
+  public CompletableFuture<GetResponse> getEvidence(GetRequest request, Cancellation cancellation) {
     return callIfPermitted(
         () -> request.getKeysList().forEach(caller::checkEvidenceKey),
-        () -> node.getEvidence(request));
+        () -> node.getEvidence(request, cancellation));
   }
 
   /** Runs {@code lookup} if all keys and definitions of {@code request} are permitted. */
@@ -145,8 +145,10 @@ public record AuthorizedNode(NodeApi node, Caller caller) {
         node.openConsumeSession(sink, caller::checkSubscriptionPrefix), sink, caller::checkConsume);
   }
 
-  public CompletableFuture<ExplainResponse> explain(ExplainRequest request) {
-    return callIfPermitted(() -> caller.checkKey(request.getKey()), () -> node.explain(request));
+  public CompletableFuture<ExplainResponse> explain(
+      ExplainRequest request, Cancellation cancellation) {
+    return callIfPermitted(
+        () -> caller.checkKey(request.getKey()), () -> node.explain(request, cancellation));
   }
 
   public CompletableFuture<ListFactsResponse> listFacts(ListFactsRequest request) {
@@ -154,8 +156,9 @@ public record AuthorizedNode(NodeApi node, Caller caller) {
         () -> caller.checkKey(request.getPrefix()), () -> node.listFacts(request));
   }
 
-  public CompletableFuture<ScanEvidenceResponse> scanEvidence(ScanEvidenceRequest request) {
-    return node.scanEvidence(request)
+  public CompletableFuture<ScanEvidenceResponse> scanEvidence(
+      ScanEvidenceRequest request, Cancellation cancellation) {
+    return node.scanEvidence(request, cancellation)
         .thenApply(
             page ->
                 caller.hasAllKeys()

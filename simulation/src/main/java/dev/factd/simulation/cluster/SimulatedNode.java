@@ -10,6 +10,7 @@ import dev.factd.core.node.Node;
 import dev.factd.core.placement.FeatureLevel;
 import dev.factd.core.placement.Layouts;
 import dev.factd.core.table.MemorySize;
+import dev.factd.core.table.WorkCounter;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.CpuReport;
 import dev.factd.core.wire.MemoryLimit;
@@ -29,6 +30,7 @@ import dev.factd.transport.Lane;
 import dev.factd.transport.incarnation.IncarnationTable;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -278,6 +280,12 @@ public final class SimulatedNode implements Environment, NodeProbe {
     return cluster.getScheduler().getTiming() instanceof TimingModel.Randomized
         ? cluster.getRelayFanout()
         : Environment.super.getRelayFanout();
+  }
+
+  /** Runs each task at once, outside of the budget of the calling one. */
+  @Override
+  public Executor getBackgroundExecutor() {
+    return WorkCounter::measureSteps;
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.factd.consensus.raft.SnapshotInfo;
 import dev.factd.consensus.rejoin.Membership;
 import dev.factd.consensus.replica.ReplicaStorage;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.table.WorkCounter;
 import dev.factd.simulation.runtime.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -180,6 +181,12 @@ final class SimulatedStorage implements ReplicaStorage {
 
   @Override
   public void loadSnapshot(
+      StateMachine stateMachine, Executor releaser, Consumer<Runnable> callback) {
+    // A real node does this on a disk thread.
+    WorkCounter.measureSteps(() -> readSnapshot(stateMachine, releaser, callback));
+  }
+
+  private void readSnapshot(
       StateMachine stateMachine, Executor releaser, Consumer<Runnable> callback) {
     List<Runnable> releases = new ArrayList<>();
     try {

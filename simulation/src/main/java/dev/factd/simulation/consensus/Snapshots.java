@@ -2,6 +2,7 @@ package dev.factd.simulation.consensus;
 
 import com.google.protobuf.ByteString;
 import dev.factd.consensus.StateMachine;
+import dev.factd.core.table.WorkCounter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -12,11 +13,16 @@ public final class Snapshots {
   /** Closes {@code capture}. */
   public static ByteString writeSnapshot(StateMachine.Snapshot capture) {
     ByteString.Output output = ByteString.newOutput();
+    // A real node does this on a disk thread.
+    WorkCounter.measureSteps(() -> writeSnapshot(capture, output));
+    return output.toByteString();
+  }
+
+  private static void writeSnapshot(StateMachine.Snapshot capture, ByteString.Output output) {
     try (capture) {
       capture.writeTo(output);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
-    return output.toByteString();
   }
 }

@@ -197,9 +197,10 @@ public final class RecordingNode implements NodeApi {
   }
 
   @Override
-  public CompletableFuture<GetResponse> getEvidence(GetRequest request) {
+  public CompletableFuture<GetResponse> getEvidence(GetRequest request, Cancellation cancellation) {
     Instant start = history.getInstant();
-    return observeCall(request, node.getEvidence(request), response -> recordGet(start, response));
+    return observeCall(
+        request, node.getEvidence(request, cancellation), response -> recordGet(start, response));
   }
 
   private void recordGet(Instant start, GetResponse response) {
@@ -305,12 +306,13 @@ public final class RecordingNode implements NodeApi {
   }
 
   @Override
-  public CompletableFuture<ExplainResponse> explain(ExplainRequest request) {
+  public CompletableFuture<ExplainResponse> explain(
+      ExplainRequest request, Cancellation cancellation) {
     Instant start = history.getInstant();
     KnownVersions known = history.getKnownVersions(request.getKey());
     return observeCall(
         request,
-        node.explain(request),
+        node.explain(request, cancellation),
         response -> {
           LookupResult.Builder result = LookupResult.newBuilder();
           result.setStatus(response.getStatus()).setVersion(response.getVersion());
@@ -346,10 +348,11 @@ public final class RecordingNode implements NodeApi {
   }
 
   @Override
-  public CompletableFuture<ScanEvidenceResponse> scanEvidence(ScanEvidenceRequest request) {
+  public CompletableFuture<ScanEvidenceResponse> scanEvidence(
+      ScanEvidenceRequest request, Cancellation cancellation) {
     return observeCall(
         request,
-        node.scanEvidence(request),
+        node.scanEvidence(request, cancellation),
         response -> {
           for (EvidenceRecord record : response.getRecordsList()) {
             long version = record.getVersion();

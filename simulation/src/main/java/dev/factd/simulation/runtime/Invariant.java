@@ -60,6 +60,8 @@ public enum Invariant {
   RECOVERY_REUSES_NO_NUMBER,
   /** A well-formed request gets exactly one answer in bounded time, and no permanent error. */
   REQUEST_IS_ANSWERED,
+  /** No task of a loop takes more steps through tables and closures than its budget. */
+  TASK_IS_SHORT,
   /** After faults stop, every fact reaches its recomputed state and all backlogs drain. */
   CLUSTER_CONVERGES;
 

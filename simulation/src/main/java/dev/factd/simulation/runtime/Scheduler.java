@@ -1,5 +1,6 @@
 package dev.factd.simulation.runtime;
 
+import dev.factd.core.table.WorkCounter;
 import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
@@ -15,6 +16,9 @@ public final class Scheduler {
   public static final long MICROSECOND = 1_000;
   public static final long MILLISECOND = 1_000_000;
   public static final long SECOND = 1_000_000_000;
+
+  /** The budget of a task, in steps of the {@link WorkCounter}. That is about 20 ms. */
+  public static final long MAX_TASK_STEP_COUNT = 2_000_000;
 
   /** What a simulation prints to standard output. */
   public enum TraceLevel {
@@ -53,6 +57,18 @@ public final class Scheduler {
 
   public void setTiming(TimingModel timing) {
     this.timing = timing;
+  }
+
+  void checkTaskSteps(String loopName, long stepCount) {
+    Invariant.TASK_IS_SHORT.check(
+        stepCount <= MAX_TASK_STEP_COUNT,
+        () ->
+            "a task of "
+                + loopName
+                + " took "
+                + stepCount
+                + " steps; the budget is "
+                + MAX_TASK_STEP_COUNT);
   }
 
   public long getTimeNanos() {

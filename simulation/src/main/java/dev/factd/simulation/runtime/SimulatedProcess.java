@@ -4,6 +4,7 @@ import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.table.WorkCounter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -179,12 +180,17 @@ public final class SimulatedProcess {
       }
     }
 
+    private void runTask(Runnable task) {
+      busyUntilNanos =
+          scheduler.getTimeNanos() + scheduler.getTiming().runTask(task) + taskDurationNanos;
+    }
+
     private void runNextTask() {
       if (isRunning && !isSuspended && pausedUntilNanos <= scheduler.getTimeNanos()) {
         Runnable task = (urgentTasks.isEmpty() ? tasks : urgentTasks).remove();
         try {
-          busyUntilNanos =
-              scheduler.getTimeNanos() + scheduler.getTiming().runTask(task) + taskDurationNanos;
+          long stepCount = WorkCounter.measureSteps(() -> runTask(task));
+          scheduler.checkTaskSteps(loopName, stepCount);
         } catch (RuntimeException e) {
           errorHandler.accept(e);
         }

@@ -40,13 +40,10 @@ class OverloadIsolationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "all Get calls that share a barrier run in one task of the node loop",
-      withExceptions = OpenBugException.class)
   void concurrentLargeGetsYieldTheNodeLoop() {
     int keyCount = measureKeysPerTask(40);
 
-    assertBugIsFixed(() -> assertThat(keyCount).isLessThanOrEqualTo(4 * Limits.MAX_BATCH_COUNT));
+    assertThat(keyCount).isLessThanOrEqualTo(4 * Limits.MAX_BATCH_COUNT);
   }
 
   @Test

@@ -2,20 +2,20 @@ package dev.factd.simulation.scenario;
 
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.scenario.MessageRecorder.recordMessages;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.core.wire.CycleProbe;
 import dev.factd.protocol.DefineRequest;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.ExplainRequest;
+import dev.factd.protocol.FactStatus;
 import dev.factd.simulation.model.Key;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that grows faster than its cause, as the messages between nodes show it. */
 class RedundantWorkTest {
@@ -28,13 +28,10 @@ class RedundantWorkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the request is resent every second, and the leader runs every copy",
-      withExceptions = OpenBugException.class)
   void slowExplainRunsOnce() {
     long runCount = countExplainRuns(1_500);
 
-    assertBugIsFixed(() -> assertThat(runCount).isOne());
+    assertThat(runCount).isOne();
   }
 
   @Test
@@ -43,13 +40,26 @@ class RedundantWorkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each hop of a probe sends the keys of all earlier hops",
-      withExceptions = OpenBugException.class)
   void cycleProbesOfADeepChainAreSmall() {
     int keyCount = measureLongestProbe(WAITING_FACT_COUNT);
 
-    assertBugIsFixed(() -> assertThat(keyCount).isLessThanOrEqualTo(MAX_PROBE_KEY_COUNT));
+    assertThat(keyCount).isLessThanOrEqualTo(MAX_PROBE_KEY_COUNT);
+  }
+
+  @Test
+  void failureOfALongCycleHasItsLength() {
+    TestCluster context = startCluster();
+    for (int index = 0; index < 150; index++) {
+      context.defineFact("link/" + index, Key.ofFact("link/" + (index + 1) % 150));
+    }
+    context.startWorker();
+
+    assertThat(context.waitForStatus("link/0", FactStatus.FACT_STATUS_FAILED).getMessage())
+        .contains("dependency cycle: link/", "(150 facts)");
+  }
+
+  private static void recordProbes(TestCluster context, Consumer<CycleProbe> listener) {
+    recordMessages(context, message -> message.getShardMessage().getProbesList().forEach(listener));
   }
 
   /** The reply takes {@code delayMillis}, as that of a wide fact does. */
@@ -82,13 +92,7 @@ class RedundantWorkTest {
   private static int measureLongestProbe(int depth) {
     TestCluster context = startCluster();
     AtomicInteger maxKeyCount = new AtomicInteger();
-    recordMessages(
-        context,
-        message ->
-            message
-                .getShardMessage()
-                .getProbesList()
-                .forEach(probe -> maxKeyCount.accumulateAndGet(probe.getPathCount(), Math::max)));
+    recordProbes(context, probe -> maxKeyCount.accumulateAndGet(probe.getPathCount(), Math::max));
     DefineRequest.Builder request = DefineRequest.newBuilder();
     for (int index = 0; index < WAITING_FACT_COUNT; index++) {
       Key input = Key.ofFact(index % depth == 0 ? "undefined" : "link/" + (index - 1));

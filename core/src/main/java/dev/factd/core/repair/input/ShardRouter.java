@@ -18,6 +18,9 @@ public interface ShardRouter {
   /** Returns this node's replica of a shard, if it has one that has caught up. */
   @Nullable FactStore getLocalStore(int shard);
 
+  /** Returns the cluster's {@link dev.factd.core.placement.FeatureLevel}. */
+  int getFeatureLevel();
+
   InputCopies getInputCopies();
 
   /** Returns null below {@link InputFetcher#FEATURE_LEVEL}. */
