@@ -399,18 +399,20 @@ public final class FactStore {
   }
 
   public StateMachine.Snapshot captureSnapshot() {
-    return captureSnapshot(outbox.copyForSnapshot());
+    return captureSnapshot(outbox.copyForSnapshot(), moves.encode());
   }
 
-  /** Captures a snapshot without notices, for {@link ShardBackup}. */
+  /**
+   * Captures a snapshot without notices, for {@link ShardBackup}. It also omits the {@link
+   * MoveTotals}, because the backup commands of 0.6.0 read the same format version.
+   */
   public StateMachine.Snapshot captureBackup() {
-    return captureSnapshot(outbox.copyWithLog(new DiscardingNoticeLog()));
+    return captureSnapshot(outbox.copyWithLog(new DiscardingNoticeLog()), new byte[0]);
   }
 
-  private StateMachine.Snapshot captureSnapshot(Outbox outboxSnapshot) {
-    byte[] encodedMoves = moves.encode();
+  private StateMachine.Snapshot captureSnapshot(Outbox outboxSnapshot, byte[] encodedMoves) {
     long[] positions = {
-      sweptRevision, entryTerm, entryOrdinal | (moves.isEmpty() ? 0 : MOVES_FLAG)
+      sweptRevision, entryTerm, entryOrdinal | (encodedMoves.length == 0 ? 0 : MOVES_FLAG)
     };
     Dictionary dictionarySnapshot = dictionary;
     RecordTable.Snapshot factSnapshot = facts.captureSnapshot();
