@@ -10,6 +10,9 @@ import java.util.Map;
 
 /** What {@link RootReplica#captureBackup} wrote, loaded outside a node. One thread uses it. */
 public final class RootBackup {
+  /** All that the verification of a backup needs. */
+  public record Summary(RootSnapshotHeader header, int evidenceCount) {}
+
   private final RootSnapshotHeader header;
   private final EvidenceTable table = new EvidenceTable();
 
@@ -48,8 +51,9 @@ public final class RootBackup {
     }
   }
 
-  public int getEvidenceCount() {
-    return table.getEvidenceCount();
+  /** Reads a capture without holding its evidence in memory. */
+  public static Summary readSummary(InputStream input) throws IOException {
+    return RootSnapshot.readSummary(input);
   }
 
   /** Captures the first state of a restored root group, whose log ends at {@code baseRevision}. */

@@ -2,9 +2,12 @@ package dev.factd.core.root;
 
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.MessageDecoder;
+import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.RecordTable;
 import dev.factd.core.wire.FeedEntry;
 import dev.factd.core.wire.RootSnapshotHeader;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -110,6 +113,31 @@ final class RootSnapshot implements StateMachine.Snapshot {
     return read(stream, _ -> true, Runnable::run);
   }
 
+  /** Decodes every row, and keeps only the hashes of deleted evidence. */
+  static RootBackup.Summary readSummary(InputStream stream) throws IOException {
+    DataInputStream input = new DataInputStream(stream);
+    RootSnapshotHeader header = readHeader(input);
+    WriteHistory.skipEncoding(input);
+    int[] rowCounts = readRowCounts(input);
+    // A row may repeat.
+    LongSet deletedHashes = new LongOpenHashSet();
+    for (int kind = 0; kind < EvidenceRows.KIND_COUNT; kind++) {
+      RecordTable.readRecords(
+          input,
+          (hash, bytes) -> {
+            RootRecord record =
+                header.getHasStampedRows()
+                    ? RootRecord.decode(bytes)
+                    : RootRecord.decodeUnstamped(bytes);
+            if (KeyHash.getKind(hash) == KeyHash.EVIDENCE && record.isDeleted()) {
+              deletedHashes.add(hash);
+            }
+          });
+    }
+    var _ = readUnstableEntries(input);
+    return new RootBackup.Summary(header, rowCounts[KeyHash.EVIDENCE] - deletedHashes.size());
+  }
+
   /**
    * The result has no rows and no history unless {@code needsRows} accepts the snapshot's revision.
    * {@code allocator} prepares the memory of the rows.
@@ -117,15 +145,11 @@ final class RootSnapshot implements StateMachine.Snapshot {
   static Contents read(InputStream stream, LongPredicate needsRows, Executor allocator)
       throws IOException {
     DataInputStream input = new DataInputStream(stream);
-    RootSnapshotHeader header =
-        new MessageDecoder<>(RootSnapshotHeader.parser()).decodeDelimited(input);
-    if (header == null) {
-      throw new EOFException("the root snapshot is empty");
-    }
+    RootSnapshotHeader header = readHeader(input);
     boolean keepsRows = needsRows.test(header.getRevision());
     WriteHistory history =
         keepsRows ? WriteHistory.readFrom(input) : WriteHistory.skipEncoding(input);
-    int[] rowCounts = {input.readInt(), input.readInt(), input.readInt()};
+    int[] rowCounts = readRowCounts(input);
     EvidenceRows rows =
         keepsRows ? new EvidenceRows(rowCounts, allocator) : new EvidenceRows(0, 0, 0);
     for (int kind = 0; kind < EvidenceRows.KIND_COUNT; kind++) {
@@ -141,6 +165,23 @@ final class RootSnapshot implements StateMachine.Snapshot {
       rows.records[kind].setAllocator(null);
     }
     rows.sortTombstones();
+    return new Contents(header, history, rows, readUnstableEntries(input));
+  }
+
+  private static RootSnapshotHeader readHeader(DataInputStream input) throws IOException {
+    RootSnapshotHeader header =
+        new MessageDecoder<>(RootSnapshotHeader.parser()).decodeDelimited(input);
+    if (header == null) {
+      throw new EOFException("the root snapshot is empty");
+    }
+    return header;
+  }
+
+  private static int[] readRowCounts(DataInputStream input) throws IOException {
+    return new int[] {input.readInt(), input.readInt(), input.readInt()};
+  }
+
+  private static List<FeedEntry> readUnstableEntries(DataInputStream input) throws IOException {
     List<FeedEntry> unstableEntries = new ArrayList<>();
     for (int count = input.readInt(); count > 0; count--) {
       FeedEntry entry = FeedEntry.parseDelimitedFrom(input);
@@ -149,6 +190,6 @@ final class RootSnapshot implements StateMachine.Snapshot {
       }
       unstableEntries.add(entry);
     }
-    return new Contents(header, history, rows, unstableEntries);
+    return unstableEntries;
   }
 }

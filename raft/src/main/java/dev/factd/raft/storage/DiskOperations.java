@@ -3,6 +3,7 @@ package dev.factd.raft.storage;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.io.function.IOSupplier;
 
 /** The writes and syncs that this process is waiting for. Thread-safe. */
 public final class DiskOperations {
@@ -18,11 +19,21 @@ public final class DiskOperations {
         .reduce(0, Math::max);
   }
 
-  /** {@code operation} must be a single write or sync, whose size is bounded. */
+  /** {@code operation} must be a single file operation, whose size is bounded. */
   public static void runTimed(Disk.Operation operation) throws IOException {
+    var _ =
+        callTimed(
+            () -> {
+              operation.run();
+              return true;
+            });
+  }
+
+  /** Like {@link #runTimed}, for an operation with a result. */
+  public static <T> T callTimed(IOSupplier<T> operation) throws IOException {
     START_NANOS_BY_THREAD.put(Thread.currentThread(), System.nanoTime());
     try {
-      operation.run();
+      return operation.get();
     } finally {
       START_NANOS_BY_THREAD.remove(Thread.currentThread());
     }

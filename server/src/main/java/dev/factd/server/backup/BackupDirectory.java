@@ -6,6 +6,7 @@ import dev.factd.core.backup.BackupAnalyzer;
 import dev.factd.core.backup.InconsistentBackupException;
 import dev.factd.core.fact.ShardBackup;
 import dev.factd.core.root.RootBackup;
+import dev.factd.core.wire.RootSnapshotHeader;
 import dev.factd.raft.storage.DurableFiles;
 import dev.factd.server.runtime.DataDirectory;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -37,10 +38,10 @@ public final class BackupDirectory {
     }
   }
 
-  /** The result of verification, with all that a restore needs besides the shards. */
+  /** The result of verification, with all that a restore needs besides the rows. */
   record Contents(
       Manifest manifest,
-      RootBackup root,
+      RootSnapshotHeader rootHeader,
       LongSet danglingHashes,
       long highestVersion,
       BackupSummary summary) {
@@ -155,9 +156,8 @@ public final class BackupDirectory {
   }
 
   private Contents readContents(Manifest manifest, int maxShardCount) throws IOException {
-    RootBackup root = decodeFile(manifest, resolveRootFile(), RootBackup::new);
-    root.setDefaultCaptureTime(manifest.creationTimeMillis());
-    BackupAnalyzer analyzer = new BackupAnalyzer(root.getHeader());
+    RootBackup.Summary root = decodeFile(manifest, resolveRootFile(), RootBackup::readSummary);
+    BackupAnalyzer analyzer = new BackupAnalyzer(root.header());
     analyzer.checkShardCount(maxShardCount);
     int shardCount = analyzer.getShardCount();
     long byteCount = Files.size(resolveRootFile());
@@ -169,14 +169,21 @@ public final class BackupDirectory {
     BackupSummary summary =
         new BackupSummary(
             Instant.ofEpochMilli(manifest.creationTimeMillis()),
-            root.getHeader().getRevision(),
+            root.header().getRevision(),
             shardCount,
-            root.getEvidenceCount(),
+            root.evidenceCount(),
             analyzer.getFactCount(),
             danglingHashes.size(),
             analyzer.getSubscriptionNames(),
             byteCount);
-    return new Contents(manifest, root, danglingHashes, analyzer.getHighestVersion(), summary);
+    return new Contents(
+        manifest, root.header(), danglingHashes, analyzer.getHighestVersion(), summary);
+  }
+
+  RootBackup readRoot(Manifest manifest) throws IOException {
+    RootBackup root = decodeFile(manifest, resolveRootFile(), RootBackup::new);
+    root.setDefaultCaptureTime(manifest.creationTimeMillis());
+    return root;
   }
 
   ShardBackup readShard(Manifest manifest, int shard) throws IOException {

@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import dev.factd.core.fact.ShardBackup;
 import dev.factd.core.node.InitialLayout;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.root.RootBackup;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.server.config.ServerOptions;
@@ -104,7 +105,7 @@ public final class Restorer {
             contents.highestVersion() + 1,
             toMicros(contents.summary().creationTime()),
             minBaseVersion);
-    ClusterLayout original = contents.root().getHeader().getLayout();
+    ClusterLayout original = contents.rootHeader().getLayout();
     ClusterLayout layout = createLayout(original, storedBase);
     if (isSeparateCopy) {
       layout =
@@ -114,6 +115,7 @@ public final class Restorer {
     } else {
       checkOriginalIsStopped(original);
     }
+    RootBackup root = backup.readRoot(contents.manifest());
     for (NodeInfo node : nodes) {
       DataDirectory.createPrivateDirectory(resolveDataDirectory(node.getId()));
       new LayoutFile(resolveDataDirectory(node.getId())).writeLayout(layout);
@@ -125,7 +127,7 @@ public final class Restorer {
     RestoredGroups groups =
         new RestoredGroups(
             layout, Maps.toMap(Layouts.listNodeIds(layout), this::resolveDataDirectory));
-    groups.writeRoot(contents.root());
+    groups.writeRoot(root);
     Set<String> names = contents.summary().subscriptionNames();
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       ShardBackup state = backup.readShard(contents.manifest(), shard);

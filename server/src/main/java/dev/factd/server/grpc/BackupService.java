@@ -17,7 +17,6 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -104,7 +103,7 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
 
     private void writeScratchFile(StateMachine.Snapshot snapshot) throws IOException {
       Runnable releasePermit = compressionLimiter.waitForAdmission(snapshot);
-      try (OutputStream file = scratchFile.openOutput();
+      try (OutputStream file = scratchFile.openOutput(observer::isCancelled);
           OutputStream output =
               new BufferedOutputStream(
                   new ZstdOutputStreamNoFinalizer(file, COMPRESSION_LEVEL).setChecksum(true),
@@ -118,7 +117,7 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
     }
 
     private void sendScratchFile() throws IOException, AccessDeniedException {
-      try (InputStream file = Files.newInputStream(scratchFile.path())) {
+      try (InputStream file = scratchFile.openInput()) {
         byte[] buffer = new byte[CHUNK_BYTES];
         for (int length; waitUntilWritable() && (length = file.read(buffer)) >= 0; ) {
           grant.checkNotRevoked();

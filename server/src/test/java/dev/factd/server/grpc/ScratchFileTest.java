@@ -14,7 +14,7 @@ class ScratchFileTest {
   void writeFailsBeforeTheDiskIsFull(@TempDir Path directory) throws IOException {
     Path path = directory.resolve("backup-root");
     try (ScratchFile file = new ScratchFile(path, () -> 1_000 - path.toFile().length());
-        OutputStream output = file.openOutput()) {
+        OutputStream output = file.openOutput(() -> false)) {
       output.write(new byte[500]);
 
       assertThatThrownBy(() -> output.write(new byte[100]))

@@ -3,7 +3,6 @@ package dev.factd.systemtests.backup;
 import static dev.factd.systemtests.backup.Backups.TIMEOUT;
 import static dev.factd.systemtests.backup.Backups.createOptions;
 import static dev.factd.systemtests.backup.Backups.startCluster;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +10,6 @@ import dev.factd.client.FactdClient;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.protocol.BackupGrpc;
 import dev.factd.protocol.CaptureRequest;
-import dev.factd.testsupport.OpenBugException;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -24,7 +22,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CancelledCaptureTest {
@@ -32,9 +29,6 @@ class CancelledCaptureTest {
 
   /** The scratch file is a FIFO, so the test's reads set the speed of the capture's writes. */
   @Test
-  @ExpectedToFail(
-      value = "a cancelled capture keeps its scratch file until it has written all of it",
-      withExceptions = OpenBugException.class)
   void retryIsAcceptedSoonAfterASlowCaptureWasCancelled(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster = startCluster(LocalCluster.builder(directory).setNodeCount(1));
         FactdClient client = FactdClient.connect(createOptions(cluster))) {
@@ -61,7 +55,7 @@ class CancelledCaptureTest {
 
         Status.Code code = startCapture(stub);
         assertThat(code).isIn(Status.Code.OK, Status.Code.RESOURCE_EXHAUSTED);
-        assertBugIsFixed(() -> assertThat(code).isEqualTo(Status.Code.OK));
+        assertThat(code).isEqualTo(Status.Code.OK);
       } finally {
         channel.shutdownNow();
       }

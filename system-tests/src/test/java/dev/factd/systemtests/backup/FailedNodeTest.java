@@ -12,8 +12,10 @@ import dev.factd.client.FactdClient;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.launcher.LocalNode;
 import dev.factd.protocol.NodeStatus;
+import dev.factd.protocol.ShardInfo;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands around an upgrade, beside a node that has failed. */
@@ -57,6 +59,30 @@ class FailedNodeTest {
                   .assertStatus(ExitStatus.OK)
                   .error())
           .contains("Node 0 has a stalled disk");
+    }
+  }
+
+  /** The open of a FIFO blocks like a hung disk, and no write of the idle cluster shows that. */
+  @Test
+  @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void backupOfAnIdleClusterLeavesOutANodeWhoseScratchFileHangs() throws Exception {
+    try (LocalCluster cluster = startThreeNodes();
+        FactdClient client = FactdClient.connect(Backups.createOptions(cluster))) {
+      ShardInfo shard =
+          await()
+              .atMost(TIMEOUT)
+              .until(() -> client.getTopology().getShards(0), ShardInfo::hasLeader);
+      LocalNode leader = cluster.getNode(shard.getLeader());
+      Path scratchFile = leader.getDataDirectory().resolve("scratch/backup-0");
+      assertThat(new ProcessBuilder("mkfifo", scratchFile.toString()).start().waitFor()).isZero();
+
+      runFactd(
+              "backup",
+              "create",
+              directory.resolve("backup").toString(),
+              "--timeout=2m",
+              "--endpoints=" + leader.getEndpoint())
+          .assertStatus(ExitStatus.OK);
     }
   }
 

@@ -1,27 +1,21 @@
 package dev.factd.systemtests.cli;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.client.ClientOptions;
 import dev.factd.client.FactdClient;
 import dev.factd.launcher.LocalCluster;
 import dev.factd.systemtests.backup.Backups;
-import dev.factd.testsupport.OpenBugException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupMemoryTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   /** {@code MaxRAM} emulates the size of the host. */
   @Test
-  @ExpectedToFail(
-      value = "the command has the JVM's default limits of heap and direct memory",
-      withExceptions = OpenBugException.class)
   void backupSucceedsWithEvidenceOfAThirdOfTheHostsMemory(@TempDir Path directory)
       throws Exception {
     try (LocalCluster cluster =
@@ -39,9 +33,19 @@ class BackupMemoryTest {
               "JAVA_TOOL_OPTIONS=-XX:MaxRAM=512m \"$TEST_FACTD\" backup create backup --timeout 2m --endpoints "
                   + cluster.getNode(0).getEndpoint());
 
-      assertBugIsFixed(
-          () -> assertThat(result.output() + result.error()).doesNotContain("OutOfMemoryError"));
+      assertThat(result.output() + result.error()).doesNotContain("OutOfMemoryError");
       result.assertStatus(0);
+      shell
+          .runScript(
+              directory,
+              "JAVA_TOOL_OPTIONS=-XX:MaxRAM=512m \"$TEST_FACTD\" backup restore backup --separate-copy --output-directory restored --nodes 0=127.0.0.1:1:2")
+          .assertStatus(0);
+      // Only a restore holds the evidence in memory.
+      shell
+          .runScript(
+              directory,
+              "_JAVA_OPTIONS='-Xmx64m -XX:MaxDirectMemorySize=32m' \"$TEST_FACTD\" backup verify backup")
+          .assertStatus(0);
     }
   }
 }
