@@ -55,6 +55,21 @@ tests:
         exp_samples:
           - { labels: '{alertname="FactdAllNodesDown"}', value: 1 }
 
+  - name: many FAILED facts fire a critical alert, and a few do not
+    interval: 1m
+    input_series:
+      - { series: 'factd_facts{shard="0",instance="a"}', values: 6000x20 }
+      - { series: 'factd_facts{shard="0",instance="b"}', values: 6000x20 }
+      - { series: 'factd_failed_facts{shard="0",function="quote"}', values: 500x10 1000x9 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{severity="critical"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 13m
+        exp_samples:
+          - { labels: '{alertname="FactdManyFactsFailed"}', value: 1 }
+
   - name: each fault fires its alert
     interval: 1m
     input_series:

@@ -78,6 +78,14 @@ groups:
         annotations:
           summary: "{{ $value }} facts of {{ $labels.function }} are FAILED."
 
+      # As when a feed has stopped, and its records have expired.
+      - alert: FactdManyFactsFailed
+        expr: sum(factd_failed_facts) > 0.1 * sum(max by (shard) (factd_facts))
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} facts are FAILED, which is over a tenth of all."
+
       - alert: FactdLeasesExpiring
         expr: sum(rate(factd_rejections_total{cause="LEASE_EXPIRED"}[5m])) > 0.01 * sum(rate(factd_commits_total[5m]))
         for: 10m

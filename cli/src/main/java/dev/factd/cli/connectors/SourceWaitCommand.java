@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import dev.factd.cli.common.ClientCommand;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.client.FactdClient;
+import dev.factd.protocol.SystemKeys;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
@@ -28,6 +29,9 @@ final class SourceWaitCommand extends ClientCommand {
 
   @Override
   protected int execute(FactdClient client) throws InterruptedException, TimeoutException {
+    if (client.get(SystemKeys.getSourceLsnKey(source)).getVersion() == 0) {
+      printDiagnostic("Waiting for the first start of a source named '" + source + "'");
+    }
     long revision =
         client.waitForSource(
             source, lsn, Objects.requireNonNullElse(getExplicitTimeout(), NO_TIMEOUT));

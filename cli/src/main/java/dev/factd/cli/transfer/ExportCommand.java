@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterators;
 import dev.factd.cli.common.ClientCommand;
+import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.cli.common.ShutdownAction;
 import dev.factd.cli.common.Text;
@@ -24,6 +25,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,6 +34,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "export", description = "Write evidence or definitions in the format of import.")
 public final class ExportCommand extends ClientCommand {
+  private static final Pattern SPREADSHEET_NAME = Pattern.compile("(?i)\\.(xls[xmb]?|ods)$");
+
   enum Kind {
     EVIDENCE,
     DEFINITIONS
@@ -67,6 +71,10 @@ public final class ExportCommand extends ClientCommand {
       exportRecords(client, output);
       output.flush();
       return ExitStatus.OK;
+    }
+    if (requestedFormat == null && SPREADSHEET_NAME.matcher(outputFile.toString()).find()) {
+      throw CommandException.createInvalidInput(
+          "--output " + outputFile + " names a spreadsheet; use the extension csv, tsv or jsonl");
     }
     long recordCount = exportToFile(client, outputFile);
     printResult(

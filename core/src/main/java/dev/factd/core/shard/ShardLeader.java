@@ -310,7 +310,7 @@ public final class ShardLeader implements LeaderLog.Listener {
     if (listsWorkers) {
       int nodeId = replica.host.getConfig().nodeId();
       for (WorkerSession session : replica.host.getWorkerSessions()) {
-        reply.addWorkers(session.describeWorker().addNodeIds(nodeId));
+        reply.addWorkers(session.describeWorker(loop.getNanoTime()).addNodeIds(nodeId));
       }
     }
     return reply.build();

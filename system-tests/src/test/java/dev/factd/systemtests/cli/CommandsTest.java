@@ -302,6 +302,31 @@ class CommandsTest {
   }
 
   @Test
+  void exportRefusesTheExtensionOfASpreadsheet() {
+    Path file = directory.resolve("evidence.XLSX");
+
+    assertThat(
+            run("export evidence --output " + file).assertStatus(ExitStatus.INVALID_INPUT).error())
+        .contains("names a spreadsheet");
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void sourceWaitNamesAnUnknownSourceBeforeItsTimeout() {
+    assertThat(
+            CommandResult.runFactd(
+                    "source",
+                    "wait",
+                    "misspelled",
+                    "0/1",
+                    "--timeout=5s",
+                    "--endpoints=" + endpoints)
+                .assertStatus(ExitStatus.FAILURE)
+                .error())
+        .startsWith("Waiting for the first start of a source named 'misspelled'");
+  }
+
+  @Test
   void exportOmitsRecordsThatExpire() throws IOException {
     runOk("put expiring/a 1");
     runOk("put expiring/b 2 --ttl 1h");

@@ -175,13 +175,14 @@ public final class WorkerSession {
         || expiredThroughNanos - grantedNanos >= 0;
   }
 
-  public WorkerInfo.Builder describeWorker() {
+  /** A stream without leases has no heartbeats, so the count in its last message gets outdated. */
+  public WorkerInfo.Builder describeWorker(long now) {
     WorkerInfo.Builder worker =
         WorkerInfo.newBuilder()
             .setName(hello.getWorkerName())
             .setId(hello.getWorkerId())
             .setSlotCount(getSlotCount())
-            .setLeaseCount(heldLeaseCount);
+            .setLeaseCount(now - lastMessageNanos < leaseNanos ? heldLeaseCount : 0);
     for (FunctionOffer offer : hello.getFunctionsList()) {
       worker.addFunctionsBuilder().setFunction(offer.getFunction()).setVersion(offer.getVersion());
     }

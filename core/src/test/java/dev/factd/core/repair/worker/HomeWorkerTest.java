@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** Shard 1 of 20 has the home workers 2 and 3 of 40, which have 10 slots each. */
 class HomeWorkerTest {
-  private static final class UnusedSink implements Session.Sink<WorkResponse> {
+  static final class UnusedSink implements Session.Sink<WorkResponse> {
     @Override
     public void sendResponse(WorkResponse response) {}
 
