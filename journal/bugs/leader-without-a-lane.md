@@ -13,7 +13,7 @@ A link with one disconnected lane was not relayed either, because the messages o
 - `StorageProgress` judges each member. One that answers heartbeats for 3 s while the bulk lane is disconnected, in either direction, counts as losing entries. Without a majority, the leader steps down and is degraded, also in an idle group.
 - One loss suffices if the entries are still unacknowledged 5 s after they first left. So a leader that [loses large packets](leader-loses-large-packets.md) needs one connection timeout, and not three.
 - A node whose barriers have failed for 5 s hands its leaderships to ready voters.
-- A link with a disconnected lane is relayed, by a node that has the bulk lane. (Without that condition, two followers relayed for each other, and hid the fault.) A node whose bulk lane is down on most links is degraded, also as a follower.
+- A link with a disconnected lane is relayed, by a node that has the bulk lane. (Without that condition, two followers relayed for each other, and hid the fault.) A node whose bulk lane is down on most links is degraded, also as a follower, and `factd node can-stop` does not count on it.
 - Each leader reports for how long it has committed nothing although entries wait. From 2 s on, `factd status` and the status page name that, whatever the cause.
 
 | Option | Why not |

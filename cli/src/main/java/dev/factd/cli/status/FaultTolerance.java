@@ -2,6 +2,7 @@ package dev.factd.cli.status;
 
 import com.google.common.collect.Sets;
 import dev.factd.client.NodeReport;
+import dev.factd.protocol.Degradation;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardInfo;
 import dev.factd.protocol.Topology;
@@ -74,6 +75,9 @@ public final class FaultTolerance {
                 .orElse(Topology.getDefaultInstance()),
             statuses.stream()
                 .filter(NodeStatus::getIsReady)
+                // Barriers bring such a node the evidence, but it stores no entry.
+                .filter(
+                    status -> status.getDegradation() != Degradation.DEGRADATION_LARGE_PACKET_LOSS)
                 .map(status -> status.getTopology().getNodeId())
                 .collect(Collectors.toSet()));
     statuses.stream().filter(NodeStatus::getIsReady).forEach(tolerance::addReadyNode);

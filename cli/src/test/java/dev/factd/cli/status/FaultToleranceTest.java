@@ -3,6 +3,7 @@ package dev.factd.cli.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.client.NodeReport;
+import dev.factd.protocol.Degradation;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.Topology;
@@ -67,6 +68,16 @@ class FaultToleranceTest {
   void reservedNodeCountsAsStoppedOnlyForOtherNodes() {
     FaultTolerance tolerance =
         createTolerance(ALL_IDS, 0, status -> status.setIsStopReserved(true));
+
+    assertThat(IntStream.range(0, 6).filter(id -> tolerance.listObstacles(Set.of(id)).isEmpty()))
+        .containsExactly(0, 1, 3, 5);
+  }
+
+  @Test
+  void nodeThatLosesEntriesDoesNotCount() {
+    FaultTolerance tolerance =
+        createTolerance(
+            ALL_IDS, 0, status -> status.setDegradation(Degradation.DEGRADATION_LARGE_PACKET_LOSS));
 
     assertThat(IntStream.range(0, 6).filter(id -> tolerance.listObstacles(Set.of(id)).isEmpty()))
         .containsExactly(0, 1, 3, 5);

@@ -8,6 +8,7 @@ import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.LeaderPlanner;
 import dev.factd.core.placement.LeaderPlanner.NodeLoad;
 import dev.factd.core.placement.LeaderPlanner.ShardLeadership;
+import dev.factd.core.placement.MoveBackoff;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.shard.ShardReplica;
 import dev.factd.core.wire.ClusterLayout;
@@ -51,6 +52,7 @@ final class LeaderBalancer {
   private List<LeaderMove> plannedMoves = List.of();
   private final LagPenalties penalties = new LagPenalties();
   private final Map<Integer, Long> moveNanosByShard = new HashMap<>();
+  private final MoveBackoff backoff = new MoveBackoff();
   private long planNanos;
   private int remainingTickCount;
   // Since this node became the root leader, or last tried to transfer that role.
@@ -104,6 +106,12 @@ final class LeaderBalancer {
   private void planMoves() {
     long now = member.loop.getNanoTime();
     moveNanosByShard.values().removeIf(moveNanos -> now - moveNanos > MIN_TENURE_NANOS);
+    for (LeaderMove move : plannedMoves) {
+      int leaderId = directory.getLeaderId(LeaderDirectory.getGroupId(move.getShard()));
+      if (!move.getIsReturn() && leaderId == move.getDestinationId()) {
+        backoff.recordMove(move.getShard(), now);
+      }
+    }
     List<ShardLeadership> leaderships = listLeaderships();
     penalties.recordBacklogs(
         leaderships.stream().filter(led -> !moveNanosByShard.containsKey(led.shard())).toList(),
@@ -137,7 +145,10 @@ final class LeaderBalancer {
       Leadership leadership = directory.getLeadership(groupId);
       Placement placement = layout.getShards(shard);
       if (leadership != null && nodeIds.contains(leaderId)) {
-        boolean mayMove = !Layouts.isMoving(placement) && !moveNanosByShard.containsKey(shard);
+        boolean mayMove =
+            !Layouts.isMoving(placement)
+                && !moveNanosByShard.containsKey(shard)
+                && backoff.permitsMove(shard, member.loop.getNanoTime());
         leaderships.add(
             new ShardLeadership(
                 shard,
@@ -237,10 +248,6 @@ final class LeaderBalancer {
         || !acceptsLeaderships(destinationId)) {
       return;
     }
-    if (move.getIsReturn()) {
-      replica.transferLeadershipIfIdle(destinationId);
-    } else {
-      LeadershipHandover.transferAfterScan(replica, List.of(destinationId));
-    }
+    replica.transferLeadershipForBalance(destinationId, move.getIsReturn());
   }
 }

@@ -105,7 +105,7 @@ final class LeadershipHandover {
    * A successor starts the scan for stale facts again, and is often slowed by it, so handovers
    * during scans could keep every leader from reaching the end.
    */
-  static void transferAfterScan(ShardReplica replica, List<Integer> successors) {
+  private static void transferAfterScan(ShardReplica replica, List<Integer> successors) {
     replica.runAsLeader(
         leader -> {
           if (!leader.getRepairs().getFinder().isScanning()) {

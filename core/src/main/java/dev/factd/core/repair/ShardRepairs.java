@@ -419,6 +419,13 @@ public final class ShardRepairs {
         && (!hasBacklog() || staleCount < NEARLY_IDLE_TASK_COUNT);
   }
 
+  /** Returns whether a lease has been open for over {@code durationNanos}. It visits them all. */
+  public boolean hasLeaseOlderThan(long durationNanos) {
+    long nowNanos = term.loop().getNanoTime();
+    return leases.copyAll().stream()
+        .anyMatch(lease -> nowNanos - lease.grantedNanos > durationNanos);
+  }
+
   public boolean hasCapacityForFunctions(List<String> names) {
     return workers.getFunctions().hasCapacityForFunctions(names);
   }

@@ -19,6 +19,7 @@ import dev.factd.core.index.StoreIndexer;
 import dev.factd.core.memory.ReplayMemory;
 import dev.factd.core.placement.DemotionPolicy;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.repair.ShardRepairs;
 import dev.factd.core.root.Barrier;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.root.ReplicaStatuses;
@@ -72,6 +73,13 @@ public final class ShardReplica implements StateMachine {
   private static final int MIN_BUSY_BACKLOG_COUNT = 2_000;
   // About the cost of a handover.
   private static final long MAX_UNINDEXED_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** The loss of a shorter run costs about as much as the transfer itself. */
+  private static final long LONG_RUN_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Twice the longest run. A shard that always has a long run can move this often. */
+  private static final long MAX_PROTECTED_TENURE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   private static final int COMPACTION_STEP_SIZE = 1024;
 
   final int shard;
@@ -406,11 +414,17 @@ public final class ShardReplica implements StateMachine {
         ErrorCode.ERROR_CODE_UNAVAILABLE, "shard " + shard + " has no reachable leader");
   }
 
-  /** Hands leadership over unless that would interrupt many repairs. */
-  public void transferLeadershipIfIdle(int nodeId) {
+  /**
+   * Makes a transfer that only improves the balance. It voids every lease, so it waits for the scan
+   * and for long runs, and if {@code requiresIdleness} also until few repairs are left.
+   */
+  public void transferLeadershipForBalance(int nodeId, boolean requiresIdleness) {
     runAsLeader(
         current -> {
-          if (current.repairs.isNearlyIdle()) {
+          ShardRepairs repairs = current.repairs;
+          if ((requiresIdleness ? repairs.isNearlyIdle() : !repairs.getFinder().isScanning())
+              && (loop.getNanoTime() - leaderStartNanos > MAX_PROTECTED_TENURE_NANOS
+                  || !repairs.hasLeaseOlderThan(LONG_RUN_NANOS))) {
             getGroup().transferLeadership(List.of(nodeId));
           }
         });

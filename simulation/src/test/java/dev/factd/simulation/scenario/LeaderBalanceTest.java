@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.root.LeaderDirectory;
 import dev.factd.core.wire.CpuReport;
+import dev.factd.protocol.FactStatus;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.RaftSettings;
 import dev.factd.simulation.consensus.Replica;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Leaderships follow the CPU time that the nodes report. */
 class LeaderBalanceTest {
@@ -80,6 +82,58 @@ class LeaderBalanceTest {
       context.runFor(5_000);
 
       assertThat(sumTerms(context)).isEqualTo(termSum);
+    }
+  }
+
+  @Test
+  void shardThatMakesEachLeaderSeemSlowStopsMoving() {
+    try (TestCluster context = startSingleShard()) {
+      long termSum = sumTerms(context);
+
+      reportLossOfTheLeader(context, 300);
+
+      assertThat(sumTerms(context) - termSum).isBetween(1L, 7L);
+    }
+  }
+
+  @Test
+  void moveWaitsForALongRun() {
+    try (TestCluster context = startSingleShard()) {
+      context.defineFact("report", TestCluster.createProgram(Integer.MAX_VALUE, 40_000));
+      context.startWorker();
+      context.runFor(5_000);
+      long termSum = sumTerms(context);
+
+      reportLossOfTheLeader(context, 34);
+      assertThat(sumTerms(context)).isEqualTo(termSum);
+
+      reportLossOfTheLeader(context, 4);
+      assertThat(sumTerms(context)).isGreaterThan(termSum);
+      assertThat(context.lookupFact(0, "report").getStatus())
+          .isEqualTo(FactStatus.FACT_STATUS_VALID);
+    }
+  }
+
+  private static TestCluster startSingleShard() {
+    TestCluster context = DegradedNodeTest.startCluster(1);
+    context.runFor(6_000);
+    return context;
+  }
+
+  private static void reportLossOfTheLeader(TestCluster context, int durationSeconds) {
+    for (int second = 0; second < durationSeconds; second++) {
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        boolean isLeader = context.getReplica(nodeId, TestCluster.SHARD_GROUP).isLeader();
+        context
+            .cluster
+            .getNode(nodeId)
+            .setCpuReport(
+                CpuReport.newBuilder()
+                    .setLostPercent(isLeader ? 25 : 14)
+                    .setAreShardThreadsBusy(isLeader)
+                    .build());
+      }
+      context.runFor(1_000);
     }
   }
 
