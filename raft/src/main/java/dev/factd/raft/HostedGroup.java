@@ -87,6 +87,11 @@ final class HostedGroup implements ReplicaListener {
   /** Stops without blocking, and completes once the files are released. */
   CompletableFuture<Void> stop() {
     replica.close();
+    return getTermination();
+  }
+
+  /** Completes once the replica has stopped, and has released its files. */
+  CompletableFuture<Void> getTermination() {
     return storage.termination;
   }
 

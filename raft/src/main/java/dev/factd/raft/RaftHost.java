@@ -112,7 +112,25 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
             preloads.takePreload(groupId));
     group.start(openOptions.takeOverride(groupId, this::listStoredGroupIds), peers);
     groups.put(groupId, group);
+    var _ = group.getTermination().thenRun(() -> forgetGroup(groupId, group));
     return group.getConsensusGroup();
+  }
+
+  /**
+   * The off-heap tables of a state machine are freed only once it is unreachable. This takes no
+   * lock, since {@link #close} waits for terminations while it holds that.
+   */
+  private void forgetGroup(int groupId, HostedGroup group) {
+    groups.computeIfPresent(
+        groupId,
+        (_, current) -> {
+          if (!current.equals(group)) {
+            return current;
+          }
+          // The group's files are newer than any copy that was quarantined.
+          quarantinedGroupIds.remove(groupId);
+          return null;
+        });
   }
 
   @Override
@@ -130,7 +148,7 @@ public final class RaftHost implements ConsensusFactory, AutoCloseable {
   @Override
   public synchronized void deleteGroup(int groupId) {
     if (groups.containsKey(groupId)) {
-      throw new IllegalStateException("cannot delete group " + groupId + ", which was opened");
+      throw new IllegalStateException("cannot delete group " + groupId + ", which is open");
     }
     // The recovered layout may lack the move that brought the only surviving copy here.
     queueRemoval(groupId, startOverride.isActive());

@@ -1,25 +1,19 @@
 package dev.factd.raft;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.ConsensusGroup;
-import dev.factd.testsupport.OpenBugException;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DestroyedReplicaTest {
   /** A shard's off-heap tables are freed only once its state machine is unreachable. */
   @Test
-  @ExpectedToFail(
-      value = "the host keeps a destroyed group until it is opened again",
-      withExceptions = OpenBugException.class)
   void stateMachineOfADestroyedReplicaIsCollected(@TempDir Path directory) throws Exception {
     TestCluster cluster = new TestCluster(directory, 1);
     TestNode node = cluster.createNode(0);
@@ -33,7 +27,7 @@ class DestroyedReplicaTest {
         ManagementFactory.getMemoryMXBean().gc();
       }
 
-      assertBugIsFixed(() -> assertThat(state.get()).isNull());
+      assertThat(state.get()).isNull();
     } finally {
       node.crash();
     }
