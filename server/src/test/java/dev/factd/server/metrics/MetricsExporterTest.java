@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.TextFormat;
 import dev.factd.protocol.NodeStatus;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -44,11 +45,37 @@ final class MetricsExporterTest {
             "factd_outbox_bytes{shard=\"2\"} 70.0",
             "factd_repair_backlog{shard=\"2\"} 12.0",
             "factd_rejections_total{cause=\"LEASE_EXPIRED\",shard=\"2\"} 3.0",
-            "factd_oldest_stale_seconds{function=\"say \\\"hi\\\"\\n\",shard=\"2\"} 0.25",
-            "factd_subscription_lag{shard=\"2\",subscription=\"audit\"} 40.0",
-            "factd_subscription_blocking{shard=\"2\",subscription=\"audit\"} 1.0",
+            "factd_oldest_stale_seconds{function=\"say \\\"hi\\\"\\n\"} 0.25",
+            "factd_subscription_lag{subscription=\"audit\"} 40.0",
+            "factd_subscription_blocking{subscription=\"audit\"} 1.0",
             "factd_certificate_expiry_timestamp_seconds 60.0")
         .noneMatch(line -> line.startsWith("factd_repair_backlog{shard=\"3\""));
+  }
+
+  @Test
+  void addsTheCountsOfTheShardsAndTakesTheMaximumOfTheirAgesAndConnections() throws IOException {
+    String status =
+        """
+        shards { shard: 0 leader {
+          functions { function: "quote" stale_count: 5 failed_count: 1 oldest_stale_ms: 9000 worker_count: 2 }
+          subscriptions { name: "audit" lag_count: 40 consumer_count: 3 unacknowledged_ms: 1000 } } }
+        shards { shard: 1 leader { blocking_subscription: "audit"
+          functions { function: "quote" stale_count: 2 failed_count: 2 oldest_stale_ms: 50 worker_count: 2 }
+          subscriptions { name: "audit" lag_count: 2 consumer_count: 3 stalled_consumer_count: 1 unacknowledged_ms: 4000 } } }
+        """;
+
+    assertThat(renderMetrics(TextFormat.parse(status, NodeStatus.class)).lines())
+        .containsOnlyOnce(
+            "# TYPE factd_stale_facts gauge",
+            "factd_stale_facts{function=\"quote\"} 7.0",
+            "factd_failed_facts{function=\"quote\"} 3.0",
+            "factd_oldest_stale_seconds{function=\"quote\"} 9.0",
+            "factd_workers{function=\"quote\"} 2.0",
+            "factd_subscription_lag{subscription=\"audit\"} 42.0",
+            "factd_subscription_consumers{subscription=\"audit\"} 3.0",
+            "factd_subscription_stalled_consumers{subscription=\"audit\"} 1.0",
+            "factd_subscription_unacknowledged_seconds{subscription=\"audit\"} 4.0",
+            "factd_subscription_blocking{subscription=\"audit\"} 1.0");
   }
 
   @Test
@@ -72,7 +99,12 @@ final class MetricsExporterTest {
   }
 
   private static String renderMetrics() throws IOException {
-    return MetricsExporter.renderMetrics(
-        TextFormat.parse(STATUS, NodeStatus.class), Path.of("."), Instant.ofEpochSecond(60));
+    return renderMetrics(TextFormat.parse(STATUS, NodeStatus.class));
+  }
+
+  static String renderMetrics(NodeStatus status) throws IOException {
+    StringWriter body = new StringWriter();
+    MetricsExporter.collectMetrics(status, Path.of("."), Instant.ofEpochSecond(60)).writeTo(body);
+    return body.toString();
   }
 }

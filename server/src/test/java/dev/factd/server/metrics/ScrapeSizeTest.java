@@ -1,35 +1,29 @@
 package dev.factd.server.metrics;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.NodeStatus;
-import dev.factd.testsupport.OpenBugException;
-import java.nio.file.Path;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A scrape builds a meter on the heap for each of its series. */
+/** A scrape takes time and heap for each of its series. */
 class ScrapeSizeTest {
   private static final int SUBSCRIPTION_COUNT = 50;
   private static final int MAX_SERIES_COUNT = 20 * SUBSCRIPTION_COUNT;
 
   @Test
-  void subscriptionsOfOneShardHaveFewSeries() {
+  void subscriptionsOfOneShardHaveFewSeries() throws IOException {
     assertThat(countSubscriptionSeries(1)).isPositive().isLessThan(MAX_SERIES_COUNT);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each subscription has separate series for each shard",
-      withExceptions = OpenBugException.class)
-  void subscriptionsOfManyShardsHaveFewSeries() {
+  void subscriptionsOfManyShardsHaveFewSeries() throws IOException {
     long seriesCount = countSubscriptionSeries(48);
 
-    assertBugIsFixed(() -> assertThat(seriesCount).isLessThan(MAX_SERIES_COUNT));
+    assertThat(seriesCount).isLessThan(MAX_SERIES_COUNT);
   }
 
-  private static long countSubscriptionSeries(int shardCount) {
+  private static long countSubscriptionSeries(int shardCount) throws IOException {
     NodeStatus.Builder status = NodeStatus.newBuilder();
     for (int shard = 0; shard < shardCount; shard++) {
       var leader = status.addShardsBuilder().setShard(shard).getLeaderBuilder();
@@ -37,7 +31,7 @@ class ScrapeSizeTest {
         leader.addSubscriptionsBuilder().setName("feed" + index);
       }
     }
-    return MetricsExporter.renderMetrics(status.build(), Path.of("."), null)
+    return MetricsExporterTest.renderMetrics(status.build())
         .lines()
         .filter(line -> line.contains("subscription="))
         .count();
