@@ -15,6 +15,7 @@ import dev.factd.raft.storage.SnapshotFile;
 import dev.factd.server.backup.PendingRestore;
 import dev.factd.server.config.ServerOptions;
 import dev.factd.server.grpc.BackupService;
+import dev.factd.server.grpc.BufferLimits;
 import dev.factd.server.grpc.ClientDelay;
 import dev.factd.server.grpc.ConnectionLimiter;
 import dev.factd.server.grpc.GatewayService;
@@ -111,9 +112,24 @@ final class Server {
       checkForcedMembers(layoutFile.getLoadedLayout());
       PeerTransport transport = createTransport(loops);
       RaftHost consensus = createConsensus(directory.getPath(), transport);
-      Node node = startNode(directory, layoutFile, loops, transport, consensus);
+      ServerEnvironment environment =
+          new ServerEnvironment(
+              loops,
+              transport,
+              consensus,
+              layoutFile,
+              options.createNodeConfig().survivorIds(),
+              directory.getScratchDirectory(),
+              options.relayFanout,
+              removal::countDown);
+      Node node = startNode(environment, transport);
       PendingRestore.answerProposals(transport, node::getRestoreRevision);
-      startClientInterfaces(node, loops, directory, transport);
+      startClientInterfaces(
+          node,
+          loops,
+          directory,
+          transport,
+          new BufferLimits(environment::getOffHeapHeadroomBytes));
       recoveryMarker.recordStart();
       if (!options.formatRecoveryFlag().isEmpty()) {
         EpochAnnouncer.announceWhenStable(node);
@@ -159,24 +175,9 @@ final class Server {
     return DROPPED_EXIT_STATUS;
   }
 
-  private Node startNode(
-      DataDirectory directory,
-      LayoutFile layoutFile,
-      EventLoops loops,
-      PeerTransport transport,
-      RaftHost consensus)
+  private Node startNode(ServerEnvironment environment, PeerTransport transport)
       throws IOException {
     NodeConfig config = options.createNodeConfig();
-    ServerEnvironment environment =
-        new ServerEnvironment(
-            loops,
-            transport,
-            consensus,
-            layoutFile,
-            config.survivorIds(),
-            directory.getScratchDirectory(),
-            options.relayFanout,
-            removal::countDown);
     logFoundingWarning(config, environment.getSavedLayout());
     Node node = new Node(config, environment);
     transport.getClusterUid().learnValue(environment.getSavedLayout().getClusterUid());
@@ -203,7 +204,11 @@ final class Server {
   }
 
   private void startClientInterfaces(
-      Node node, EventLoops loops, DataDirectory directory, PeerTransport transport)
+      Node node,
+      EventLoops loops,
+      DataDirectory directory,
+      PeerTransport transport,
+      BufferLimits bufferLimits)
       throws IOException, GeneralSecurityException {
     GatewayService gatewayService = new GatewayService(node);
     new GrpcServer(
@@ -217,7 +222,9 @@ final class Server {
                 options.nodeId,
                 node::getTopology,
                 credentials == null ? null : credentials.getCaFile(),
-                nodeId -> droppedNodeIds.contains(nodeId)),
+                nodeId -> droppedNodeIds.contains(nodeId),
+                bufferLimits),
+            bufferLimits,
             credentials == null ? null : credentials.createGrpcContext(),
             gatewayService,
             new BackupService(node, directory.getScratchDirectory()))

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -58,11 +59,12 @@ public final class GrpcServer implements Closeable {
       Supplier<TermHistory> history,
       Authorizer authorizer,
       ServerInterceptor relay,
+      BufferLimits bufferLimits,
       @Nullable SslContext sslContext,
       BindableService... otherServices) {
     this.address = address;
     StreamLimiter streamLimiter = new StreamLimiter();
-    UploadLimiter uploadLimiter = new UploadLimiter();
+    UploadLimiter uploadLimiter = new UploadLimiter(bufferLimits);
     Admission decodingBudget = RequestDecoder.createBudget();
     List<ServerServiceDefinition> services =
         Stream.concat(
@@ -75,7 +77,7 @@ public final class GrpcServer implements Closeable {
             .toList();
     server =
         NettyServerBuilder.forAddress(address)
-            .channelFactory(GrpcServer::createListener)
+            .channelFactory(() -> createListener(bufferLimits))
             .bossEventLoopGroup(loops.getNodeIoLoop())
             .workerEventLoopGroup(loops.getConnectionLoops())
             .directExecutor()
@@ -90,11 +92,11 @@ public final class GrpcServer implements Closeable {
             .permitKeepAliveWithoutCalls(true)
             .sslContext(sslContext)
             .addServices(services)
-            .intercept(uploadLimiter)
             .intercept(new HistoryInterceptor(node, history, ConnectionLoop::getCurrent))
             // The last interceptor runs first, so a relayed call keeps the epoch of its target.
             .intercept(new RecoveryEpochInterceptor(() -> history.get().epoch()))
             .intercept(relay)
+            .intercept(uploadLimiter)
             .intercept(streamLimiter)
             .intercept(new RestoreInterceptor(node::getRestoreRevision))
             .intercept(new ClusterUidInterceptor(clusterUid))
@@ -102,7 +104,8 @@ public final class GrpcServer implements Closeable {
             .build();
   }
 
-  private static ServerChannel createListener() {
+  private static ServerChannel createListener(BufferLimits bufferLimits) {
+    AtomicLong unreadBytes = new AtomicLong();
     ServerChannel listener = new NioServerSocketChannel();
     listener
         .pipeline()
@@ -111,7 +114,9 @@ public final class GrpcServer implements Closeable {
             new ChannelInboundHandlerAdapter() {
               @Override
               public void channelRead(ChannelHandlerContext context, Object connection) {
-                ((Channel) connection).pipeline().addFirst(new ClientDelay(), new WindowLimiter());
+                ((Channel) connection)
+                    .pipeline()
+                    .addFirst(new ClientDelay(), new WindowLimiter(bufferLimits, unreadBytes));
                 context.fireChannelRead(connection);
               }
             });

@@ -4,22 +4,33 @@ import com.google.common.util.concurrent.AtomicLongMap;
 import dev.factd.protocol.Limits;
 
 /**
- * Bounds a node's relayed requests that are unanswered and have no flow control: gRPC buffers the
- * single request of a call for as long as its target does not read. A target gets half of what the
- * others leave, so one that is stalled blocks no relay to another. Relay loop only.
+ * Bounds a node's relayed requests: the single request of a call until it is answered, and a
+ * stream's message until it is sent. gRPC buffers them for as long as their target does not read. A
+ * target gets half of what the others leave, so one that is stalled blocks no relay to another.
+ * Thread-safe.
  */
 final class RelayBudget {
-  /** The limit of one target, and half of that of all targets. One request may exceed it. */
+  /**
+   * The highest limit of one target, and half of that of all targets. One request may exceed it.
+   */
   static final long MAX_TARGET_BYTES = Limits.MAX_MESSAGE_BYTES;
 
+  private final BufferLimits limits;
   private final AtomicLongMap<Integer> byteCountsByTargetId = AtomicLongMap.create();
 
-  boolean hasCapacity(int targetId) {
-    return byteCountsByTargetId.get(targetId) + byteCountsByTargetId.sum() < 2 * MAX_TARGET_BYTES;
+  RelayBudget(BufferLimits limits) {
+    this.limits = limits;
   }
 
-  void addBytes(int targetId, long byteCount) {
+  /** A request of up to {@code maxExemptBytes} is always added. */
+  synchronized boolean tryAddBytes(int targetId, long byteCount, int maxExemptBytes) {
+    if (byteCount > maxExemptBytes
+        && byteCountsByTargetId.get(targetId) + byteCountsByTargetId.sum()
+            >= limits.getMaxRelayedBytes()) {
+      return false;
+    }
     byteCountsByTargetId.addAndGet(targetId, byteCount);
+    return true;
   }
 
   void releaseBytes(int targetId, long byteCount) {

@@ -41,7 +41,7 @@ public final class RelayInterceptor implements ServerInterceptor {
   private final Supplier<CompletableFuture<Topology>> topologySupplier;
   private final IntPredicate isLinkCut;
   private final RelayChannels channels;
-  private final RelayBudget budget = new RelayBudget();
+  private final RelayBudget budget;
 
   /**
    * @param caFile null if the nodes use no TLS
@@ -51,10 +51,12 @@ public final class RelayInterceptor implements ServerInterceptor {
       int nodeId,
       Supplier<CompletableFuture<Topology>> topologySupplier,
       @Nullable Path caFile,
-      IntPredicate isLinkCut) {
+      IntPredicate isLinkCut,
+      BufferLimits bufferLimits) {
     this.nodeId = nodeId;
     this.topologySupplier = topologySupplier;
     this.isLinkCut = isLinkCut;
+    budget = new RelayBudget(bufferLimits);
     channels = new RelayChannels(caFile, loop);
   }
 

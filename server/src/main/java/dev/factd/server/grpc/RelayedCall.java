@@ -115,35 +115,41 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
 
   @Override
   public void onMessage(Q request) {
-    queueStep(() -> relayRequest(request));
-  }
-
-  private void relayRequest(Q request) {
     if (request instanceof RequestDecoder.Refusal refusal) {
-      close(refusal.status());
-    } else if (tryCountRequest((MessageLite) request)) {
-      Objects.requireNonNull(outbound).sendMessage(request);
-      needsRequest = true;
+      queueStep(() -> close(refusal.status()));
+      return;
+    }
+    // It counts from here on, since it takes heap while it waits for the relay loop.
+    int byteCount = ((MessageLite) request).getSerializedSize();
+    int maxExemptBytes = isStream() ? UploadLimiter.MAX_EXEMPT_BYTES : MAX_EXEMPT_BYTES;
+    if (budget.tryAddBytes(targetId, byteCount, maxExemptBytes)) {
+      loop.execute(() -> relayRequest(request, byteCount));
     } else {
-      close(
-          Status.RESOURCE_EXHAUSTED.withDescription(
-              "the unanswered relayed requests for that node exceed its share of at most "
-                  + RelayBudget.MAX_TARGET_BYTES
-                  + " bytes"));
+      queueStep(
+          () ->
+              close(
+                  Status.RESOURCE_EXHAUSTED.withDescription(
+                      "the unanswered relayed requests for that node exceed its share of at most "
+                          + RelayBudget.MAX_TARGET_BYTES
+                          + " bytes")));
     }
   }
 
-  private boolean tryCountRequest(MessageLite request) {
-    if (!inbound.getMethodDescriptor().getType().clientSendsOneMessage()) {
-      return true;
-    }
-    int byteCount = request.getSerializedSize();
-    if (byteCount > MAX_EXEMPT_BYTES && !budget.hasCapacity(targetId)) {
-      return false;
+  private void relayRequest(Q request, int byteCount) {
+    if (isClosed) {
+      budget.releaseBytes(targetId, byteCount);
+      return;
     }
     countedBytes += byteCount;
-    budget.addBytes(targetId, byteCount);
-    return true;
+    runStep(
+        () -> {
+          Objects.requireNonNull(outbound).sendMessage(request);
+          needsRequest = true;
+        });
+  }
+
+  private boolean isStream() {
+    return !inbound.getMethodDescriptor().getType().clientSendsOneMessage();
   }
 
   @Override
@@ -181,9 +187,11 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
       outbound.halfClose();
     }
     // gRPC never signals readiness for a call with a single request.
-    if (needsRequest
-        && (outbound.isReady()
-            || inbound.getMethodDescriptor().getType().clientSendsOneMessage())) {
+    if (needsRequest && (outbound.isReady() || !isStream())) {
+      if (isStream()) {
+        budget.releaseBytes(targetId, countedBytes);
+        countedBytes = 0;
+      }
       needsRequest = false;
       inbound.request(1);
     }

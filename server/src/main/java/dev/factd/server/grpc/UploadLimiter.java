@@ -1,7 +1,8 @@
 package dev.factd.server.grpc;
 
-import dev.factd.protocol.Limits;
+import dev.factd.protocol.FactdGrpc;
 import io.grpc.Context;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -17,27 +18,71 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses large unary calls while too many requests have arrived in part. HTTP/2 interleaves the
- * calls of a connection, and gRPC buffers each request off-heap until it is complete. Thread-safe.
+ * Ends a call with a large incomplete message while too many messages have arrived in part. HTTP/2
+ * interleaves the calls of a connection, and gRPC buffers each message off-heap until it is
+ * complete. Thread-safe.
  */
 final class UploadLimiter extends ServerStreamTracer.Factory implements ServerInterceptor {
-  static final long MAX_BYTES = Limits.MAX_MESSAGE_BYTES;
+  /** A message up to this size is neither counted nor refused. */
+  static final int MAX_EXEMPT_BYTES = 64 << 10;
 
-  private static final int MAX_EXEMPT_BYTES = 64 << 10;
   private static final Context.Key<Upload> UPLOAD = Context.key("upload");
 
+  private final BufferLimits limits;
   private final AtomicLong usedBytes = new AtomicLong();
 
-  private final class Upload extends ServerStreamTracer {
-    // Set only for a unary call, until its request is complete or refused.
-    private @Nullable ServerCall<?, ?> call;
-    private long byteCount;
+  UploadLimiter(BufferLimits limits) {
+    this.limits = limits;
+  }
+
+  /** Ignores its handler after a refusal, which the connection's thread makes at any time. */
+  private static final class RefusableCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
+    private boolean isClosed;
     private volatile boolean isRefused;
-    // Null for a call that has ended, or that this node only relays.
+
+    RefusableCall(ServerCall<Q, R> call) {
+      super(call);
+    }
+
+    synchronized void refuse(Status status) {
+      close(status, new Metadata());
+      isRefused = true;
+    }
+
+    @Override
+    public synchronized void sendHeaders(Metadata headers) {
+      if (!isRefused) {
+        super.sendHeaders(headers);
+      }
+    }
+
+    @Override
+    public synchronized void sendMessage(R response) {
+      if (!isRefused) {
+        super.sendMessage(response);
+      }
+    }
+
+    @Override
+    public synchronized void close(Status status, Metadata trailers) {
+      if (!isClosed) {
+        isClosed = true;
+        super.close(status, trailers);
+      }
+    }
+  }
+
+  private final class Upload extends ServerStreamTracer {
+    // Null once the call has ended or was refused.
+    private @Nullable RefusableCall<?, ?> call;
+    // The bytes of the incomplete message, and those of them that are in usedBytes.
+    private long byteCount;
+    private long countedBytes;
+    // Null once the call has ended.
     private @Nullable List<Runnable> completionActions;
 
-    synchronized void startCounting(ServerCall<?, ?> unaryCall) {
-      call = unaryCall;
+    synchronized void startCounting(RefusableCall<?, ?> countedCall) {
+      call = countedCall;
     }
 
     synchronized void deferActions() {
@@ -71,24 +116,33 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
 
     @Override
     public synchronized void inboundWireSize(long addedBytes) {
-      ServerCall<?, ?> counted = call;
-      if (counted == null) {
+      byteCount += addedBytes;
+      RefusableCall<?, ?> counted = call;
+      if (counted == null || byteCount <= MAX_EXEMPT_BYTES) {
         return;
       }
-      byteCount += addedBytes;
-      if (usedBytes.addAndGet(addedBytes) > MAX_BYTES && byteCount > MAX_EXEMPT_BYTES) {
-        isRefused = true;
+      long totalBytes = usedBytes.addAndGet(byteCount - countedBytes);
+      countedBytes = byteCount;
+      // The end of a worker's stream ends its leases.
+      long limitBytes =
+          counted
+                  .getMethodDescriptor()
+                  .getFullMethodName()
+                  .equals(FactdGrpc.getWorkMethod().getFullMethodName())
+              ? limits.getHardLimitBytes()
+              : limits.getMaxUploadBytes();
+      // A message above the limit succeeds while it is almost the only one.
+      if (totalBytes > limitBytes && totalBytes - byteCount > limitBytes / 4) {
         stopCounting();
-        counted.close(
+        counted.refuse(
             Status.RESOURCE_EXHAUSTED.withDescription(
-                "the node is receiving over " + MAX_BYTES + " bytes of incomplete requests"),
-            new Metadata());
+                "the node is receiving over " + limitBytes + " bytes of incomplete requests"));
       }
     }
 
     @Override
     public void inboundMessageRead(int sequence, long wireBytes, long uncompressedBytes) {
-      stopCounting();
+      releaseBytes();
     }
 
     @Override
@@ -98,9 +152,16 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
     }
 
     private synchronized void stopCounting() {
-      usedBytes.addAndGet(-byteCount);
-      byteCount = 0;
+      releaseBytes();
       call = null;
+    }
+
+    private synchronized void releaseBytes() {
+      if (countedBytes > 0) {
+        usedBytes.addAndGet(-countedBytes);
+      }
+      byteCount = 0;
+      countedBytes = 0;
     }
   }
 
@@ -122,31 +183,38 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     Upload upload = Objects.requireNonNull(UPLOAD.get());
     upload.deferActions();
-    if (call.getMethodDescriptor().getType() != MethodDescriptor.MethodType.UNARY) {
-      return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
-        @Override
-        public void onMessage(Q message) {
-          super.onMessage(message);
-          upload.runActions();
-        }
-      };
-    }
-    upload.startCounting(call);
-    return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
-      // The last part of a refused request may have arrived together with the excess.
+    RefusableCall<Q, R> refusable = new RefusableCall<>(call);
+    upload.startCounting(refusable);
+    boolean isUnary = call.getMethodDescriptor().getType() == MethodDescriptor.MethodType.UNARY;
+    return new SimpleForwardingServerCallListener<>(next.startCall(refusable, headers)) {
+      // The last part of a refused message may have arrived together with the excess.
       @Override
       public void onMessage(Q message) {
-        if (!upload.isRefused) {
+        if (!refusable.isRefused) {
           super.onMessage(message);
+        }
+        if (!isUnary) {
+          upload.runActions();
         }
       }
 
       @Override
       public void onHalfClose() {
-        if (!upload.isRefused) {
+        if (!refusable.isRefused) {
           super.onHalfClose();
         }
         upload.completeUpload();
+      }
+
+      // The handler has not ended a refused call, so it frees its resources as after a
+      // cancellation.
+      @Override
+      public void onComplete() {
+        if (refusable.isRefused) {
+          super.onCancel();
+        } else {
+          super.onComplete();
+        }
       }
     };
   }

@@ -48,6 +48,8 @@ final class MemoryMonitor {
   private final long totalBytes = HeapTarget.getTotalMemoryBytes();
   private final LiveHeapEstimate liveHeap = new LiveHeapEstimate();
   private volatile boolean isCollecting;
+  // The lower of the two limits of off-heap memory.
+  private volatile long maxOffHeapBytes;
   // When the last requested collection ended.
   private volatile long collectionNanos = System.nanoTime();
   // The heap as of the last collection, and the part of it that was not in tables.
@@ -63,6 +65,12 @@ final class MemoryMonitor {
   /** As for the JVM, a {@code directLimitBytes} of 0 stands for the maximum heap. */
   MemoryMonitor(long directLimitBytes) {
     this.directLimitBytes = directLimitBytes == 0 ? heapLimitBytes : directLimitBytes;
+    maxOffHeapBytes = this.directLimitBytes;
+  }
+
+  /** Returns the off-heap memory that is free now. Any thread may call this. */
+  long getOffHeapHeadroomBytes() {
+    return maxOffHeapBytes - directPool.getMemoryUsed();
   }
 
   /** {@code tableSize} is the memory of the tables that are in use. */
@@ -89,6 +97,7 @@ final class MemoryMonitor {
         computeOffHeapLimitBytes(
             totalBytes - runtimeBytes, heapBytes, HeapTarget.getPlannedBytes(), heapLimitBytes);
     long lowerLimitBytes = Math.min(directLimitBytes, offHeapLimitBytes);
+    maxOffHeapBytes = lowerLimitBytes;
     double directUtilization = (double) (directBytes + BUFFER_RESERVE_BYTES) / lowerLimitBytes;
     requestCollection(
         (double) maxHeapBytes / heapLimitBytes > HEAP_COLLECTION_UTILIZATION

@@ -306,4 +306,9 @@ public final class ServerEnvironment implements Environment {
   public List<MemoryLimit> measureMemory(MemorySize tableSize) {
     return memoryMonitor.measureMemory(tableSize);
   }
+
+  /** Returns the off-heap memory that is free now. Any thread may call this. */
+  public long getOffHeapHeadroomBytes() {
+    return memoryMonitor.getOffHeapHeadroomBytes();
+  }
 }

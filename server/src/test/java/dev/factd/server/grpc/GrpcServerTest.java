@@ -35,10 +35,10 @@ import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteRequests;
 import dev.factd.protocol.WriteResponse;
+import dev.factd.protocol.WriteResponses;
 import dev.factd.server.runtime.EventLoops;
 import dev.factd.server.security.AccessDeniedException;
 import dev.factd.server.security.Authorizer;
-import dev.factd.testsupport.OpenBugException;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -57,8 +57,10 @@ import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.CallStreamObserver;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -91,7 +93,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests streaming, flow control and error mapping against scripted handlers. */
 final class GrpcServerTest {
@@ -110,6 +111,8 @@ final class GrpcServerTest {
   private volatile long restoreRevision;
   private final Closer resources = Closer.create();
   private final Queue<ClientCall<?, ?>> startedCalls = new ConcurrentLinkedQueue<>();
+  private volatile long headroomBytes = Long.MAX_VALUE;
+  private final BufferLimits bufferLimits = new BufferLimits(() -> headroomBytes);
   private NodeApi node;
   private GrpcServer server;
   private ManagedChannel channel;
@@ -169,7 +172,12 @@ final class GrpcServerTest {
               return () -> grant.checkNotRevoked();
             },
             new RelayInterceptor(
-                nodeId, () -> CompletableFuture.completedFuture(topology), null, _ -> false),
+                nodeId,
+                () -> CompletableFuture.completedFuture(topology),
+                null,
+                _ -> false,
+                bufferLimits),
+            bufferLimits,
             null);
     resources.register(server).start();
     channel =
@@ -419,9 +427,6 @@ final class GrpcServerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the incomplete requests of unary calls are counted",
-      withExceptions = OpenBugException.class)
   void refusesLargeStreamedWritesWhileTooManyHaveArrivedInPart() throws Exception {
     writeHandler = _ -> CompletableFuture.completedFuture(WriteResponse.getDefaultInstance());
     WriteRequest.Builder request = createWrite(1).toBuilder();
@@ -446,8 +451,99 @@ final class GrpcServerTest {
       }
     }
 
-    OpenBugException.assertBugIsFixed(
-        () -> assertThat(codes).contains(Status.Code.RESOURCE_EXHAUSTED));
+    assertThat(codes).containsOnly(Status.Code.RESOURCE_EXHAUSTED).hasSizeLessThan(calls.size());
+  }
+
+  @Test
+  void relayEndsStreamsWhoseMessagesWaitForAStalledTarget() throws Exception {
+    FactdGrpc.FactdStub relayed = FactdGrpc.newStub(startRelay());
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    Semaphore arrivals = new Semaphore(0);
+    writeHandler =
+        _ -> {
+          arrivals.release();
+          return new CompletableFuture<>();
+        };
+    // The relay reads the next message of each of these streams.
+    var streams = Stream.generate(() -> openWriteStream(relayed, failure)).limit(24).toList();
+    streams.forEach(
+        requests ->
+            requests.onNext(WriteRequests.newBuilder().addRequests(createWrite(1)).build()));
+    arrivals.acquire(streams.size());
+    CompletableFuture<Void> resumption = stallRelayTarget();
+    WriteRequests message =
+        WriteRequests.newBuilder().addRequests(createLargeWrite(4 << 20)).build();
+    try {
+      // One at a time, so that few messages are incomplete at once.
+      for (var requests : streams) {
+        requests.onNext(message);
+        await().atMost(Duration.ofSeconds(60)).until(() -> requests.isReady() || failure.isDone());
+      }
+
+      assertThat(failure.get(60, TimeUnit.SECONDS))
+          .hasMessageContainingAll("RESOURCE_EXHAUSTED", "unanswered relayed requests");
+    } finally {
+      resumption.complete(null);
+    }
+  }
+
+  @Test
+  void relayEndsStreamsWhoseUnreadRequestsExceedTheMemory() throws Exception {
+    headroomBytes = 0;
+    FactdGrpc.FactdStub relayed = FactdGrpc.newStub(startRelay());
+    CompletableFuture<Void> resumption = stallRelayTarget();
+    // Neither a limit of incomplete messages nor one of relayed messages applies to this size.
+    WriteRequests message =
+        WriteRequests.newBuilder().addRequests(createLargeWrite(60_000)).build();
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    try {
+      for (int streamIndex = 0; streamIndex < 10; streamIndex++) {
+        var requests = openWriteStream(relayed, failure);
+        for (int count = 0; count < 100; count++) {
+          requests.onNext(message);
+        }
+      }
+
+      assertThat(failure.get(60, TimeUnit.SECONDS))
+          .hasMessageContainingAll("RESOURCE_EXHAUSTED", "RST_STREAM");
+    } finally {
+      resumption.complete(null);
+    }
+    writeHandler = _ -> CompletableFuture.completedFuture(WriteResponse.getDefaultInstance());
+    FactdGrpc.newBlockingV2Stub(createRelayChannel(2)).write(createWrite(1));
+  }
+
+  /** Blocks the I/O thread of node 2 until the result is completed. */
+  private CompletableFuture<Void> stallRelayTarget() throws Exception {
+    CompletableFuture<Void> pause = new CompletableFuture<>();
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    writeHandler =
+        _ -> {
+          pause.complete(null);
+          resumption.join();
+          return CompletableFuture.completedFuture(WriteResponse.getDefaultInstance());
+        };
+    var _ = FactdGrpc.newFutureStub(createRelayChannel(2)).write(WriteRequest.getDefaultInstance());
+    pause.get();
+    return resumption;
+  }
+
+  private static CallStreamObserver<WriteRequests> openWriteStream(
+      FactdGrpc.FactdStub asyncStub, CompletableFuture<Throwable> failure) {
+    return (CallStreamObserver<WriteRequests>)
+        asyncStub.streamWrites(
+            new StreamObserver<>() {
+              @Override
+              public void onNext(WriteResponses responses) {}
+
+              @Override
+              public void onError(Throwable error) {
+                failure.complete(error);
+              }
+
+              @Override
+              public void onCompleted() {}
+            });
   }
 
   /** Calls that start before the result is completed are interleaved. */

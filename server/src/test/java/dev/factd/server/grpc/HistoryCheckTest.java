@@ -158,6 +158,7 @@ class HistoryCheckTest {
   }
 
   private String startServer(int nodeId, Topology topology) throws IOException {
+    BufferLimits bufferLimits = new BufferLimits(() -> Long.MAX_VALUE);
     GrpcServer server =
         new GrpcServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -167,7 +168,12 @@ class HistoryCheckTest {
             history::get,
             Authorizer.ALLOW_ALL,
             new RelayInterceptor(
-                nodeId, () -> CompletableFuture.completedFuture(topology), null, _ -> false),
+                nodeId,
+                () -> CompletableFuture.completedFuture(topology),
+                null,
+                _ -> false,
+                bufferLimits),
+            bufferLimits,
             null);
     resources.register(server).start();
     return "127.0.0.1:" + server.getPort();

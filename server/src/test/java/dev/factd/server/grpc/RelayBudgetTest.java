@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class RelayBudgetTest {
-  private final RelayBudget budget = new RelayBudget();
+  private final RelayBudget budget = new RelayBudget(new BufferLimits(() -> Long.MAX_VALUE));
 
   @Test
   void eachStalledTargetGetsHalfOfTheRemainingBytes() {
@@ -16,8 +16,8 @@ final class RelayBudgetTest {
 
   private int addMebibytesUntilRefused(int targetId) {
     int addedCount = 0;
-    for (; budget.hasCapacity(targetId); addedCount++) {
-      budget.addBytes(targetId, 1 << 20);
+    while (budget.tryAddBytes(targetId, 1 << 20, 0)) {
+      addedCount++;
     }
     return addedCount;
   }

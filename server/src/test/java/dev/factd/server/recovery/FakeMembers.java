@@ -6,6 +6,7 @@ import dev.factd.core.api.NodeApi;
 import dev.factd.core.root.TermHistory;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.protocol.NodeStatus;
+import dev.factd.server.grpc.BufferLimits;
 import dev.factd.server.grpc.GrpcServer;
 import dev.factd.server.grpc.RelayInterceptor;
 import dev.factd.server.runtime.EventLoops;
@@ -37,6 +38,7 @@ final class FakeMembers implements Closeable {
     NodeStatus status = NodeStatus.newBuilder().setIsReady(isReady).build();
     NodeApi node =
         Reflection.newProxy(NodeApi.class, (_, _, _) -> CompletableFuture.completedFuture(status));
+    BufferLimits bufferLimits = new BufferLimits(() -> Long.MAX_VALUE);
     GrpcServer server =
         resources.register(
             new GrpcServer(
@@ -46,7 +48,8 @@ final class FakeMembers implements Closeable {
                 () -> clusterUid,
                 () -> TermHistory.createWithoutTerms(0, 0),
                 credentials == null ? Authorizer.ALLOW_ALL : credentials.getAuthorizer(),
-                new RelayInterceptor(nodeId, node::getTopology, null, _ -> false),
+                new RelayInterceptor(nodeId, node::getTopology, null, _ -> false, bufferLimits),
+                bufferLimits,
                 credentials == null ? null : credentials.createGrpcContext()));
     server.start();
     return createNodeInfo(nodeId, server.getPort());

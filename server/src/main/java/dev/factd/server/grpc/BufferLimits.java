@@ -1,0 +1,33 @@
+package dev.factd.server.grpc;
+
+import dev.factd.protocol.Limits;
+import java.util.function.LongSupplier;
+
+/**
+ * Sizes the off-heap buffers of requests that no admission has seen yet: those that have arrived in
+ * part, those that wait unread, and those that are relayed. Each kind gets a part of the free
+ * memory, since a table that cannot allocate stops the node.
+ *
+ * @param headroomBytes returns the off-heap memory that is free now
+ */
+public record BufferLimits(LongSupplier headroomBytes) {
+  private static final int HEADROOM_DIVISOR = 4;
+  // Above the size of the largest write.
+  private static final long MIN_BYTES = 9 << 20;
+  private static final long MAX_BYTES = 1 << 30;
+
+  /** Returns the limit of the buffers whose loss costs more than a retry. */
+  long getHardLimitBytes() {
+    return Math.clamp(headroomBytes.getAsLong() / HEADROOM_DIVISOR, MIN_BYTES, MAX_BYTES);
+  }
+
+  /** Returns the limit of the clients' incomplete requests. */
+  long getMaxUploadBytes() {
+    return Math.min(getHardLimitBytes(), Limits.MAX_MESSAGE_BYTES);
+  }
+
+  /** Returns the limit of the relayed requests for all targets. */
+  long getMaxRelayedBytes() {
+    return Math.min(getHardLimitBytes(), 2 * RelayBudget.MAX_TARGET_BYTES);
+  }
+}
