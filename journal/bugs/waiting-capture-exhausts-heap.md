@@ -14,4 +14,4 @@
 
 **Cost.** Under such a load, a backup uses more cores.
 
-**Left,** from reading the code. The originals still grow if records are overwritten faster than their capture is written.
+**Later** the originals got [a budget](snapshot-originals-exhaust-heap.md).

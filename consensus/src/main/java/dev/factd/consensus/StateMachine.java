@@ -74,10 +74,16 @@ public interface StateMachine {
 
   /** A captured state. One background thread writes it at most once, and always closes it. */
   interface Snapshot extends AutoCloseable {
+    /** Throws {@link SnapshotAbandonedException} if the capture has needed too much memory. */
     void writeTo(OutputStream output) throws IOException;
 
-    /** Returns the heap that changes of the live state have added. Call it before the write. */
+    /** Returns the heap that holds unwritten parts which the live state has replaced. */
     default long getRetainedBytes() {
+      return 0;
+    }
+
+    /** Like {@link #getRetainedBytes}, for off-heap memory. */
+    default long getRetainedOffHeapBytes() {
       return 0;
     }
 

@@ -3,6 +3,7 @@ package dev.factd.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.SnapshotAbandonedException;
 import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.raft.Entry;
 import dev.factd.consensus.raft.SnapshotInfo;
@@ -24,9 +25,13 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Moves the file operations of one replica from its loop to the node's {@link DiskThreads}. */
 final class FileStorage implements ReplicaStorage {
+  private static final Logger LOG = LoggerFactory.getLogger(FileStorage.class);
+
   private record OpenFiles(GroupStorage storage, WriteQueue writes, SnapshotFiles snapshots) {}
 
   /** Completes when the files have been closed, and deleted if that was requested. */
@@ -173,7 +178,8 @@ final class FileStorage implements ReplicaStorage {
       LogPosition position,
       Membership membership,
       StateMachine.Snapshot state,
-      Consumer<SnapshotInfo> callback) {
+      Consumer<SnapshotInfo> callback,
+      Runnable onAbandoned) {
     context.savingReplicaCount.incrementAndGet();
     waitingCapture.set(state);
     submitAfterWrites(
@@ -183,6 +189,9 @@ final class FileStorage implements ReplicaStorage {
             SnapshotInfo snapshot =
                 getFiles().snapshots.saveSnapshot(position, membership, capture);
             return () -> callback.accept(snapshot);
+          } catch (SnapshotAbandonedException e) {
+            LOG.warn("Group {} repeats a snapshot: {}", groupId, e.getMessage());
+            return onAbandoned;
           } finally {
             context.savingReplicaCount.decrementAndGet();
           }

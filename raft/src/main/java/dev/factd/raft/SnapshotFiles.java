@@ -14,6 +14,7 @@ import dev.factd.raft.storage.SnapshotFile;
 import dev.factd.raft.storage.StoredMembers;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,6 +30,9 @@ import org.apache.commons.io.output.ProxyOutputStream;
 final class SnapshotFiles {
   /** A superseded file is kept for a transfer that has requested a chunk within this time. */
   private static final long PIN_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** A snapshot that retains this part of the heap is written at the speed of the page cache. */
+  private static final int URGENT_HEAP_DIVISOR = 64;
 
   private final int groupId;
   private final HostContext context;
@@ -53,14 +57,23 @@ final class SnapshotFiles {
     unpinIdleFiles();
     directory.saveSnapshot(
         StoredMembers.encodeSnapshotMeta(position, membership),
-        output ->
+        new SnapshotFile.StateWriter() {
+          @Override
+          public void writeTo(OutputStream output) throws IOException {
             state.writeTo(
                 new ProxyOutputStream(output) {
                   @Override
                   protected void beforeWrite(int byteCount) {
                     tasks.checkIsNotCancelled();
                   }
-                }));
+                });
+          }
+
+          @Override
+          public boolean isUrgent() {
+            return state.getRetainedBytes() > context.settings.heapBytes() / URGENT_HEAP_DIVISOR;
+          }
+        });
     return StoredEntries.describeSnapshot(requireNonNull(directory.getCurrent()));
   }
 

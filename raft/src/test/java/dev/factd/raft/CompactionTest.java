@@ -76,6 +76,22 @@ class CompactionTest {
     }
   }
 
+  @Test
+  void abandonedSnapshotIsRepeated() throws Exception {
+    try (TestCluster cluster = startCluster()) {
+      cluster.getState(0).abandonmentCount.set(2);
+      cluster.commitValues(1, STATE_BYTES);
+
+      waitForFirstSnapshot(cluster, 0);
+
+      assertThat(cluster.getState(0).abandonmentCount).hasValue(0);
+      cluster.crashNodes(0);
+      cluster.startNodes(0);
+      cluster.waitForConvergence();
+      assertThat(cluster.getState(0).loadedSnapshotCount).isPositive();
+    }
+  }
+
   private TestCluster startCluster() throws IOException {
     TestCluster cluster = new TestCluster(directory, 3);
     cluster.settings =

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.factd.consensus.CommittedMembers;
 import dev.factd.consensus.Members;
+import dev.factd.consensus.SnapshotAbandonedException;
 import dev.factd.consensus.StateMachine;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -14,11 +15,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Keeps every payload, and throws when a call violates the contract of {@link StateMachine}. */
 final class RecordingStateMachine implements StateMachine {
   final List<Members> reportedMembers = new CopyOnWriteArrayList<>();
   final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
+  // This many of the next captures are abandoned.
+  final AtomicInteger abandonmentCount = new AtomicInteger();
   volatile CommittedMembers lastMembers;
   volatile boolean isLeader;
   volatile boolean isCaughtUp;
@@ -91,6 +95,10 @@ final class RecordingStateMachine implements StateMachine {
       @Override
       public void writeTo(OutputStream output) throws IOException {
         DataOutputStream data = new DataOutputStream(output);
+        if (abandonmentCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+          data.write(new byte[1 << 20]);
+          throw new SnapshotAbandonedException();
+        }
         data.writeInt(capturedValues.size());
         for (String value : capturedValues) {
           data.writeInt(value.length());

@@ -11,6 +11,7 @@ import dev.factd.consensus.raft.RaftCore;
 import dev.factd.consensus.raft.RaftMessage;
 import dev.factd.consensus.raft.SnapshotInfo;
 import dev.factd.consensus.raft.StoredState;
+import dev.factd.consensus.rejoin.Membership;
 import dev.factd.consensus.rejoin.PositionQuery;
 import dev.factd.consensus.rejoin.PositionReply;
 import dev.factd.consensus.rejoin.RecoveryOverride;
@@ -94,12 +95,20 @@ public final class Replica implements ConsensusGroup {
     driver = null;
     host.listener().onWarning("starts the recovery epoch " + epoch);
     stateMachine.startEpoch(epoch);
-    host.storage()
-        .saveSnapshot(
-            new LogPosition(epoch, epoch),
-            leader.core.getMembership(),
-            stateMachine.captureSnapshot(),
-            snapshot -> continueAfterEpoch(options, snapshot));
+    saveEpochSnapshot(options, new LogPosition(epoch, epoch), leader.core.getMembership());
+  }
+
+  private void saveEpochSnapshot(
+      ReplicaOptions options, LogPosition position, Membership membership) {
+    if (!isStopped) {
+      host.storage()
+          .saveSnapshot(
+              position,
+              membership,
+              stateMachine.captureSnapshot(),
+              snapshot -> continueAfterEpoch(options, snapshot),
+              () -> saveEpochSnapshot(options, position, membership));
+    }
   }
 
   private void continueAfterEpoch(ReplicaOptions options, SnapshotInfo snapshot) {

@@ -41,12 +41,16 @@ public interface ReplicaStorage {
    */
   void saveOrphanedCopy(LogPosition lastEntry);
 
-  /** Writes and closes {@code state}, and calls back once it is the durable, current snapshot. */
+  /**
+   * Writes and closes {@code state}, and calls back once it is the durable, current snapshot. If
+   * the state was abandoned, nothing changes, and {@code onAbandoned} runs instead.
+   */
   void saveSnapshot(
       LogPosition position,
       Membership membership,
       StateMachine.Snapshot state,
-      Consumer<SnapshotInfo> callback);
+      Consumer<SnapshotInfo> callback,
+      Runnable onAbandoned);
 
   /**
    * Calls back with true once {@code snapshot}, which is newer than the current one, has durably

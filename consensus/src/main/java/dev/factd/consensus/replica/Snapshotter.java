@@ -118,7 +118,14 @@ final class Snapshotter {
         position,
         membership,
         stateMachine.captureSnapshot(),
-        snapshot -> inputs.execute(() -> onSaved(snapshot)));
+        snapshot -> inputs.execute(() -> onSaved(snapshot)),
+        () -> inputs.execute(this::onAbandoned));
+  }
+
+  /** The snapshot stays due. */
+  private void onAbandoned() {
+    isBusy = false;
+    startQueuedDownload();
   }
 
   private void onSaved(SnapshotInfo snapshot) {
@@ -169,6 +176,10 @@ final class Snapshotter {
     isBusy = false;
     isRequested = false;
     startInterval();
+    startQueuedDownload();
+  }
+
+  private void startQueuedDownload() {
     Runnable download = queuedDownload;
     queuedDownload = null;
     if (download != null) {

@@ -95,7 +95,8 @@ final class MemoryStorage implements ReplicaStorage {
       LogPosition position,
       Membership membership,
       StateMachine.Snapshot state,
-      Consumer<SnapshotInfo> callback) {
+      Consumer<SnapshotInfo> callback,
+      Runnable onAbandoned) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (state) {
       state.writeTo(output);

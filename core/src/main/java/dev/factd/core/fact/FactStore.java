@@ -117,6 +117,11 @@ public final class FactStore {
     return firstCommitSizes.estimateGrowth();
   }
 
+  /** See {@link FirstCommitSizes#getReservedBytes}. */
+  public long getReservedCommitBytes() {
+    return firstCommitSizes.getReservedBytes();
+  }
+
   /** See {@link RecordTable#setTight}. */
   public void setTight(boolean isTight) {
     facts.setTight(isTight);
@@ -415,8 +420,9 @@ public final class FactStore {
       sweptRevision, entryTerm, entryOrdinal | (encodedMoves.length == 0 ? 0 : MOVES_FLAG)
     };
     Dictionary dictionarySnapshot = dictionary;
-    RecordTable.Snapshot factSnapshot = facts.captureSnapshot();
-    RecordTable.Snapshot segmentSnapshot = segments.table.captureSnapshot();
+    RecordTable.Snapshot factSnapshot = facts.captureSnapshot(evidence.getSnapshotBudget());
+    RecordTable.Snapshot segmentSnapshot =
+        segments.table.captureSnapshot(evidence.getSnapshotBudget());
     return new StateMachine.Snapshot() {
       @Override
       public void writeTo(OutputStream stream) throws IOException {
@@ -438,7 +444,16 @@ public final class FactStore {
 
       @Override
       public long getRetainedBytes() {
-        return factSnapshot.getRetainedBytes() + segmentSnapshot.getRetainedBytes();
+        return getRetainedSize().heapBytes();
+      }
+
+      @Override
+      public long getRetainedOffHeapBytes() {
+        return getRetainedSize().offHeapBytes();
+      }
+
+      private MemorySize getRetainedSize() {
+        return factSnapshot.getRetainedSize().plus(segmentSnapshot.getRetainedSize());
       }
 
       @Override

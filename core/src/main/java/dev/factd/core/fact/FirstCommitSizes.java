@@ -54,6 +54,15 @@ public final class FirstCommitSizes {
         .reduce(MemorySize.ZERO, MemorySize::plus);
   }
 
+  /** Returns the off-heap memory that the definitions have reserved, whatever the estimate is. */
+  public long getReservedBytes() {
+    return MIN_COMMIT_BYTES
+        * Arrays.stream(functions)
+            .filter(Objects::nonNull)
+            .mapToLong(sizes -> sizes.uncommittedCount)
+            .sum();
+  }
+
   /** Call for each change of a stored fact, unless one commit replaces another. */
   void recordChange(@Nullable RecordView previous, @Nullable RecordView next) {
     if (previous != null && !previous.isCommitted()) {

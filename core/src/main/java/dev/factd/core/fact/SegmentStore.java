@@ -1,6 +1,7 @@
 package dev.factd.core.fact;
 
 import dev.factd.core.root.EvidenceTable;
+import dev.factd.core.table.MemorySize;
 import dev.factd.core.table.RecordTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -38,6 +39,10 @@ public final class SegmentStore {
   // The evidence change count at which a segment and its descendants were current, or STALE.
   private final Map<Long, Long> checks = new ConcurrentHashMap<>();
 
+  // The entries of the stored segments. Other threads read recent values.
+  private long heapEntryCount;
+  private long offHeapEntryCount;
+
   SegmentStore(EvidenceTable evidence, int expectedSize) {
     this.evidence = evidence;
     this.table = new RecordTable(expectedSize);
@@ -45,6 +50,11 @@ public final class SegmentStore {
 
   public RecordTable getTable() {
     return table;
+  }
+
+  /** Returns what the stored segments add if each of their entries grows by {@code byteCount}. */
+  public MemorySize computeGrowth(int byteCount) {
+    return new MemorySize(heapEntryCount * byteCount, offHeapEntryCount * byteCount);
   }
 
   public boolean contains(long segmentId) {
@@ -250,6 +260,12 @@ public final class SegmentStore {
   private void recordChange(long segmentId, byte[] encoding, int delta) {
     Closure segment = new Closure(encoding, 0);
     addReferences(segment, delta);
+    long addedCount = (long) delta * segment.getEntryCount();
+    if (MemorySize.ofRecord(encoding.length).heapBytes() > 0) {
+      heapEntryCount += addedCount;
+    } else {
+      offHeapEntryCount += addedCount;
+    }
     if (listener != null) {
       listener.onSegmentChange(segmentId, segment, delta);
     }

@@ -21,19 +21,27 @@ public enum MemoryLevel {
   /** The withdrawal and the index postings of a failed run, which take no heap. */
   FAILURE(96, 100),
   /**
-   * A result that adds no data beyond what was admitted: a first commit within the reservation of
-   * its definition, or a commit that only has longer versions. It may use the reserve for a storm,
-   * since a refusal would keep the fact stale, and its status row allocated.
+   * A larger cell for an evidence record whose value is no longer, but whose header is. Such a put
+   * starts or ends a storm, so it may use the reserves.
    */
-  REPAIR(93, 83);
+  HEADER(98, 83),
+  /**
+   * A result that adds no data beyond what was admitted: a first commit within the reservation of
+   * its definition, or a commit that only has longer versions. It may use the reserves, since a
+   * refusal would keep the fact stale, and its status row allocated.
+   */
+  REPAIR(94, 83);
 
   public static final int MAX_VARIATION_BYTES = 64;
 
   // The rows of 9 million stale facts. A larger storm continues as its repairs free rows.
-  private static final long MAX_STORM_RESERVE_BYTES = 1L << 30;
+  public static final long MAX_RESERVE_BYTES = 1L << 30;
 
   // A step may end this far above its level. A node therefore reaches the level, and reports it.
   private static final int OVERSHOOT_PERCENT = 1;
+
+  // Snapshots stay this far below the overshoot of NEW_DATA, since a table grows in steps of 3%.
+  private static final int SNAPSHOT_MARGIN_PERCENT = 6;
 
   // This part of the heap in each 0.6 s adds 0.2% before unconfirmed bytes are confirmed.
   private static final int MIN_GROWTH_DIVISOR = 16_384;
@@ -77,12 +85,25 @@ public enum MemoryLevel {
         : limit.getLimitBytes() * GROWTH.offHeapPercent / 100 - limit.getUsedBytes();
   }
 
+  /** Returns the bytes that the original records of open snapshots may add. */
+  static long getSnapshotHeadroomBytes(MemoryLimit limit) {
+    long marginBytes = limit.getLimitBytes() * SNAPSHOT_MARGIN_PERCENT / 100;
+    return Math.max(0, NEW_DATA.getHeadroomBytes(limit) - marginBytes);
+  }
+
+  /** Whether the memory in use, without any reserve, has reached the highest level. */
+  static boolean isOffHeapExhausted(MemoryLimit limit) {
+    return limit.getUsedBytes() >= limit.getLimitBytes() * FAILURE.offHeapPercent / 100;
+  }
+
   /** Returns the bytes that steps may add, which is 0 if the limit has reached this level. */
   long getHeadroomBytes(MemoryLimit limit) {
     // Values may use the memory that is expected, which is partly meant for them.
     long usedBytes =
         limit.getUsedBytes()
-            + (this == REPAIR ? 0 : Math.min(limit.getReservedBytes(), MAX_STORM_RESERVE_BYTES))
+            + (this == REPAIR || this == HEADER
+                ? 0
+                : Math.min(limit.getReservedBytes(), MAX_RESERVE_BYTES))
             + (compareTo(GROWTH) < 0 ? limit.getExpectedBytes() : 0);
     int percent = getPercent(limit);
     return usedBytes >= limit.getLimitBytes() * percent / 100

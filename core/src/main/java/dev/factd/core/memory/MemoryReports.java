@@ -1,6 +1,7 @@
 package dev.factd.core.memory;
 
 import dev.factd.core.table.MemorySize;
+import dev.factd.core.table.SnapshotBudget;
 import dev.factd.core.wire.MemoryLimit;
 import dev.factd.core.wire.MemoryReport;
 import dev.factd.core.wire.ShardSize;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the heartbeats say about the memory of the nodes. Runs on the node loop. */
 public final class MemoryReports {
+  private static final int SNAPSHOT_HEAP_DIVISOR = 20;
+
   private final Map<Integer, List<MemoryLimit>> latestLimits = new TreeMap<>();
   // A node that restarts reports little until it has loaded its data, but then is as full as
   // before. Its last report as a ready node therefore counts too.
@@ -69,6 +72,24 @@ public final class MemoryReports {
         .mapToLong(MemoryLevel::getRowHeadroomBytes)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Lets the node's snapshots use memory whose use causes no refusal, and always some heap. */
+  public void updateSnapshotBudget(int nodeId, SnapshotBudget budget) {
+    long heapBytes = Long.MAX_VALUE;
+    long offHeapBytes = Long.MAX_VALUE;
+    boolean isExhausted = false;
+    for (MemoryLimit limit : latestLimits.getOrDefault(nodeId, List.of())) {
+      long headroomBytes = MemoryLevel.getSnapshotHeadroomBytes(limit);
+      if (limit.getKind() == MemoryLimit.Kind.KIND_HEAP) {
+        // A report of the heap lags, and other work in progress needs the same headroom.
+        heapBytes = Math.max(limit.getLimitBytes() / SNAPSHOT_HEAP_DIVISOR, headroomBytes / 2);
+      } else {
+        offHeapBytes = Math.min(offHeapBytes, headroomBytes);
+        isExhausted |= MemoryLevel.isOffHeapExhausted(limit);
+      }
+    }
+    budget.update(heapBytes, offHeapBytes, isExhausted);
   }
 
   int getNodeCount() {

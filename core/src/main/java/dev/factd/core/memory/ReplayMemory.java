@@ -15,7 +15,7 @@ public final class ReplayMemory {
   private static final int ALLOWANCE_DIVISOR = 16;
   private static final long MIN_ALLOWANCE_BYTES = 1 << 20;
 
-  // A snapshot keeps each record that is deleted meanwhile on the heap. So it waits for this many
+  // A snapshot keeps each record that is deleted meanwhile. So it waits for this many
   // samples, over which the state has shrunk by less than one part in STABLE_DIVISOR.
   private static final int STABLE_SAMPLE_COUNT = 10;
   private static final int STABLE_DIVISOR = 256;
@@ -74,6 +74,11 @@ public final class ReplayMemory {
       @Override
       public long getRetainedBytes() {
         return snapshot.getRetainedBytes();
+      }
+
+      @Override
+      public long getRetainedOffHeapBytes() {
+        return snapshot.getRetainedOffHeapBytes();
       }
 
       @Override

@@ -55,18 +55,25 @@ final class MemoryForecast {
    */
   private static MemorySize estimateEpochGrowth(FactStore store) {
     List<FactRecord> sample = sampleFacts(store, COMMIT_SAMPLE_SIZE);
-    long sampleBytes =
-        sample.stream()
-            .filter(
-                record -> record.isCommitted() && record.getValidatedRevision() < MIN_8_BYTE_VARINT)
-            .mapToLong(
-                record ->
-                    EPOCH_GROWTH_BYTES
-                        + (long) EPOCH_GROWTH_BYTES_PER_KEY
-                            * record.getListedClosure().getEntryCount())
-            .sum();
-    return MemorySize.ofOffHeap(
-        sampleBytes * store.getTable().getSize() / Math.max(1, sample.size()));
+    MemorySize sampleGrowth = MemorySize.ZERO;
+    // Segments are counted exactly, since a few may have most of the entries.
+    boolean hasShortVersions = store.getOutbox().getLastVersion() < MIN_8_BYTE_VARINT;
+    for (FactRecord record : sample) {
+      if (record.isCommitted() && record.getValidatedRevision() < MIN_8_BYTE_VARINT) {
+        hasShortVersions = true;
+        long byteCount =
+            EPOCH_GROWTH_BYTES
+                + (long) EPOCH_GROWTH_BYTES_PER_KEY * record.getListedClosure().getEntryCount();
+        sampleGrowth =
+            sampleGrowth.plus(
+                MemorySize.ofRecord(record.getLength() + byteCount)
+                    .minus(MemorySize.ofRecord(record.getLength()))
+                    .getIncrease());
+      }
+    }
+    return sampleGrowth
+        .multipliedBy((double) store.getTable().getSize() / Math.max(1, sample.size()))
+        .plus(store.getSegments().computeGrowth(hasShortVersions ? EPOCH_GROWTH_BYTES_PER_KEY : 0));
   }
 
   /** Returns what a replica adds if it leads, and all its facts are stale. */

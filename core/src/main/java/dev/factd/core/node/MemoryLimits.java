@@ -155,6 +155,15 @@ final class MemoryLimits {
     } else if (addedSize.getTotalBytes() > 0) {
       growth.add(addedSize, MemoryLevel.ofGrowth(addedBytes));
     }
+    // A source must be able to renew its few records at every level.
+    int headerBytes =
+        put.getKey().startsWith(SystemKeys.PREFIX) ? 0 : row.estimateHeaderGrowth(put);
+    if (headerBytes > 0 && headerBytes + addedBytes > 0) {
+      MemorySize cellSize = evidence.computeGrowth(hash, headerBytes + Math.min(0, addedBytes));
+      if (cellSize.getTotalBytes() > 0) {
+        growth.add(cellSize, MemoryLevel.HEADER);
+      }
+    }
   }
 
   private MemorySize reserveGrowth(Growth growth) {

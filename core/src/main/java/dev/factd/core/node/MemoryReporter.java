@@ -25,7 +25,7 @@ import java.util.Set;
 final class MemoryReporter {
   // The records of one table that one heartbeat interval may visit.
   private static final int COMPACTION_STEP_SIZE = 49_152;
-  // The growth after a recovery may take one part in this many of a limit, above the levels that
+  // The growth of headers may take one part in this many of a limit, above the levels that
   // count expected bytes.
   private static final int ALLOWANCE_DIVISOR = 20;
   // Only a later garbage collection frees the memory that a compaction has released.
@@ -51,6 +51,7 @@ final class MemoryReporter {
   void tick() {
     compactingIntervalCount = Math.max(0, compactingIntervalCount - 1);
     boolean isTight = reports.isShortOffHeap(member.getConfig().nodeId());
+    member.getEvidence().setTight(isTight);
     // The root's excess on the heap is mostly the parts of a stage, which the next stage replaces.
     replayExcess =
         MemorySize.ofOffHeap(member.root.getReplayMemory().sampleExcess().offHeapBytes());
@@ -65,6 +66,8 @@ final class MemoryReporter {
         id -> nodeIds.contains(id) && failureDetector.getHealth(id) != NodeHealth.DEAD);
     admission.update(reports, member.shards.getReplicas().size());
     admission.setRowHeadroom(reports.getRowHeadroomBytes(member.getConfig().nodeId()));
+    reports.updateSnapshotBudget(
+        member.getConfig().nodeId(), member.getEvidence().getSnapshotBudget());
   }
 
   MemoryReport createReport() {
@@ -80,16 +83,19 @@ final class MemoryReporter {
     ClusterLayout layout = member.getLayout();
     // New data must also fit beside the deleted records that a start would load.
     MemorySize expectedSize = replayExcess;
-    MemorySize epochSize = MemorySize.ZERO;
+    // Records get longer headers at their first changes, and after a recovery.
+    MemorySize headerSize = member.getEvidence().estimateFirstChanges();
     MemorySize stormSize = MemorySize.ZERO;
+    long firstCommitBytes = 0;
     for (int shard = 0; shard < layout.getShardsCount(); shard++) {
       ShardReplica replica = member.shards.getReplica(shard);
       FactStore store = member.getLocalStore(shard);
       MemorySize shardSize = reports.getShardSize(shard);
       if (replica != null && store != null) {
         expectedSize = expectedSize.plus(store.estimateFirstCommits());
+        firstCommitBytes += store.getReservedCommitBytes();
         getForecast(shard).refresh(store);
-        epochSize = epochSize.plus(getForecast(shard).getEpochGrowth());
+        headerSize = headerSize.plus(getForecast(shard).getEpochGrowth());
         stormSize =
             stormSize.plus(
                 MemoryForecast.estimateStorm(store)
@@ -104,6 +110,13 @@ final class MemoryReporter {
         expectedSize = expectedSize.plus(shardSize.minus(replica.getMemorySize()).getIncrease());
       }
     }
+    // Growing values may use expected bytes, but not reserved ones.
+    MemorySize firstCommitSize =
+        MemorySize.ofOffHeap(
+            Math.clamp(
+                MemoryLevel.MAX_RESERVE_BYTES - stormSize.offHeapBytes(), 0, firstCommitBytes));
+    expectedSize = expectedSize.minus(firstCommitSize).getIncrease();
+    MemorySize reservedSize = stormSize.plus(firstCommitSize);
     for (MemoryLimit limit : limits) {
       report.addLimits(
           limit.toBuilder()
@@ -111,8 +124,8 @@ final class MemoryReporter {
                   compactingIntervalCount > 0 && limit.getKind() != MemoryLimit.Kind.KIND_HEAP)
               .setExpectedBytes(
                   MemoryLevel.selectBytes(expectedSize, limit.getKind())
-                      + computeEpochBytes(epochSize, limit))
-              .setReservedBytes(MemoryLevel.selectBytes(stormSize, limit.getKind())));
+                      + computeHeaderBytes(headerSize, limit))
+              .setReservedBytes(MemoryLevel.selectBytes(reservedSize, limit.getKind())));
     }
     return report.build();
   }
@@ -121,7 +134,7 @@ final class MemoryReporter {
     return forecasts.computeIfAbsent(shard, _ -> new MemoryForecast());
   }
 
-  private static long computeEpochBytes(MemorySize size, MemoryLimit limit) {
+  private static long computeHeaderBytes(MemorySize size, MemoryLimit limit) {
     return Math.max(
         0,
         MemoryLevel.selectBytes(size, limit.getKind()) - limit.getLimitBytes() / ALLOWANCE_DIVISOR);

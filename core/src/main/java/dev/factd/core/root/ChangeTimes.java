@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ChangeTimes(
     long previousVersion, long changedMillis, long burstPreviousVersion, long burstStartMillis) {
+  /** The usual length of the encoding. */
+  static final int ENCODED_BYTES = 15;
+
   /** A change after this long without one starts a burst. */
   private static final long QUIET_MILLIS = TimeUnit.MINUTES.toMillis(1);
 

@@ -4,6 +4,7 @@ import dev.factd.core.table.FunctionBuckets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.MemorySize;
 import dev.factd.core.table.RecordTable;
+import dev.factd.core.table.SnapshotBudget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -23,10 +24,13 @@ public final class EvidenceTable {
   /** How many changes {@link #getRecentChange} retains. */
   public static final int RECENT_CHANGE_COUNT = 4096;
 
+  private static final int GROWTH_SAMPLE_SIZE = 32;
+
   private final AtomicLongArray recentChanges = new AtomicLongArray(RECENT_CHANGE_COUNT);
   private final AtomicLong changeCount = new AtomicLong();
   private final AtomicLong guardChangeCount = new AtomicLong();
   private final RevisionTimes times = new RevisionTimes();
+  private final SnapshotBudget snapshotBudget = new SnapshotBudget();
   private volatile EvidenceRows rows = new EvidenceRows(0, 0, 0);
   private volatile long revision;
   final FactDeletes factDeletes = new FactDeletes();
@@ -42,6 +46,11 @@ public final class EvidenceTable {
   /** Returns the {@link LogClock} time of {@link #getRevision}. Runs on the node loop. */
   public long getClockMillis() {
     return clockMillis;
+  }
+
+  /** Returns the budget that the snapshots of this table share with those of the node's shards. */
+  public SnapshotBudget getSnapshotBudget() {
+    return snapshotBudget;
   }
 
   public RevisionTimes getTimes() {
@@ -213,6 +222,37 @@ public final class EvidenceTable {
   /** Runs on the node loop. */
   public MemorySize getMemorySize() {
     return rows.getMemorySize();
+  }
+
+  /** See {@link RecordTable#computeGrowth}. {@code hash} is that of an evidence key. */
+  public MemorySize computeGrowth(long hash, int byteCount) {
+    return rows.getRecords(KeyHash.EVIDENCE).computeGrowth(hash, byteCount);
+  }
+
+  /** Estimates what the evidence records add at their first changes. Runs on the node loop. */
+  public MemorySize estimateFirstChanges() {
+    if (rows.lacksValues) {
+      return MemorySize.ZERO;
+    }
+    // The table is in hash order, so its first page is a random sample.
+    RecordTable table = rows.records[KeyHash.EVIDENCE];
+    LongList sample = new LongArrayList();
+    var _ = table.collectPage(0, GROWTH_SAMPLE_SIZE, sample);
+    MemorySize growth = MemorySize.ZERO;
+    for (long hash : sample) {
+      RootRecord row = getRecord(hash);
+      if (row != null && !row.isDeleted() && row.changeTimes() == null) {
+        growth = growth.plus(table.computeGrowth(hash, ChangeTimes.ENCODED_BYTES));
+      }
+    }
+    return growth.multipliedBy((double) table.getSize() / Math.max(1, sample.size()));
+  }
+
+  /** See {@link RecordTable#setTight}. */
+  public void setTight(boolean isTight) {
+    for (RecordTable table : rows.records) {
+      table.setTight(isTight);
+    }
   }
 
   /** See {@link dev.factd.core.table.RecordTable#compact}. Runs on the node loop. */

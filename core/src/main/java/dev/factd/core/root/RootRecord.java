@@ -1,10 +1,12 @@
 package dev.factd.core.root;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.table.ByteWriter;
 import dev.factd.core.table.KeyHash;
+import dev.factd.protocol.Put;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ public record RootRecord(
   static final int HAS_DELETED_REVISION = 1 << 3;
   static final int HAS_DEADLINE = 1 << 4;
   static final int HAS_CHANGE_TIMES = 1 << 5;
+  private static final int DEADLINE_BYTES = 6;
 
   RootRecord(
       ByteString key,
@@ -152,6 +155,20 @@ public record RootRecord(
     }
     writer.writeVarint(value);
     return flag;
+  }
+
+  /** Estimates the bytes that {@code put} adds to this row beside its value. */
+  public int estimateHeaderGrowth(Put put) {
+    int deadlineBytes = deadlineMillis == 0 && put.getTtlMs() > 0 ? DEADLINE_BYTES : 0;
+    if (!hasValue(put.getValue())) {
+      return deadlineBytes + (changeTimes == null ? ChangeTimes.ENCODED_BYTES : 0);
+    }
+    // The row gets a written revision, or, if the put is conditional, times and a value version.
+    return writtenRevision != version || valueVersion != version
+        ? deadlineBytes
+        : deadlineBytes
+            + CodedOutputStream.computeUInt64SizeNoTag(version)
+            + (changeTimes == null ? ChangeTimes.ENCODED_BYTES : 0);
   }
 
   boolean hasValue(ByteString other) {

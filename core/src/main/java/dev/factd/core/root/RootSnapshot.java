@@ -77,7 +77,8 @@ final class RootSnapshot implements StateMachine.Snapshot {
     this.history = state.history.copyForSnapshot();
     this.tables =
         IntStream.range(0, EvidenceRows.KIND_COUNT)
-            .mapToObj(kind -> state.table.getRows().getRecords(kind).captureSnapshot())
+            .mapToObj(state.table.getRows()::getRecords)
+            .map(table -> table.captureSnapshot(state.table.getSnapshotBudget()))
             .toList();
     this.unstableEntries = unstableEntries;
   }
@@ -101,7 +102,12 @@ final class RootSnapshot implements StateMachine.Snapshot {
 
   @Override
   public long getRetainedBytes() {
-    return tables.stream().mapToLong(RecordTable.Snapshot::getRetainedBytes).sum();
+    return tables.stream().mapToLong(table -> table.getRetainedSize().heapBytes()).sum();
+  }
+
+  @Override
+  public long getRetainedOffHeapBytes() {
+    return tables.stream().mapToLong(table -> table.getRetainedSize().offHeapBytes()).sum();
   }
 
   @Override

@@ -33,6 +33,7 @@ final class RecordHeap {
   private static final int MAX_PAGES_PER_ALLOCATION = 256;
   private static final int MIN_PREPARED_PAGE_COUNT = 16;
   private static final int PREPARED_ALLOCATION_COUNT = 6;
+  private static final int MIN_RELEASED_CAPACITY = 256;
   static final int MAX_CELL_BYTES = 8192;
 
   // A handle holds the length above this bit, and the address below it. A larger array
@@ -42,6 +43,10 @@ final class RecordHeap {
   // Up to one part in this many of the pages may be free before an evacuation starts.
   private static final int SLACK_DIVISOR = 16;
   private static final int TIGHT_SLACK_DIVISOR = 64;
+
+  // Pages are drained once their free cells exceed this part of that slack.
+  private static final int DRAIN_DIVISOR = 4;
+  private static final int MIN_DRAIN_INTERVAL_BYTES = 2 * PAGE_BYTES;
 
   /** Pages that are allocated and released together. */
   private static final class Allocation {
@@ -70,6 +75,8 @@ final class RecordHeap {
     int unusedOffset;
     // The offset of the first freed cell, which holds that of the next; -1 ends the list.
     int freeOffset;
+    // It takes no new records, and its records move to the free cells of other pages.
+    boolean isDraining;
 
     Page(Allocation allocation, long address) {
       this.allocation = allocation;
@@ -97,6 +104,11 @@ final class RecordHeap {
   private volatile byte[][] largeArrays = new byte[4][];
   private final Queue<CompletableFuture<Allocation>> preparedAllocations = new ArrayDeque<>();
   private @Nullable Executor allocator;
+  // The cells that snapshots have released. Guarded by itself.
+  private final LongArrayList releasedHandles = new LongArrayList();
+  private volatile boolean hasReleasedCells;
+  // The part of liveCellBytes that belongs to snapshots.
+  private long retainedCellBytes;
   private int pageCount;
   private int largeCount;
   private long largeBytes;
@@ -105,7 +117,9 @@ final class RecordHeap {
   // The size classes that have a current page.
   private int sizeClassCount;
   private int evacuatingCount;
-  // A bit for each PAGE_BYTES of the evacuating allocations, modulo its length, a power of two.
+  private int drainingCount;
+  // A bit for each PAGE_BYTES of the evacuating allocations and the draining pages, modulo its
+  // length, a power of two.
   private long[] evacuationFilter = new long[1];
   private volatile int slackDivisor = SLACK_DIVISOR;
 
@@ -127,7 +141,7 @@ final class RecordHeap {
   }
 
   MemorySize getLiveSize() {
-    return new MemorySize(largeBytes, liveCellBytes);
+    return new MemorySize(largeBytes, liveCellBytes - retainedCellBytes);
   }
 
   /** {@code byteCount} is the length of one array, and negative if that is freed. */
@@ -255,11 +269,15 @@ final class RecordHeap {
     page.freeOffset = (int) (address - page.address);
     page.liveCount--;
     addLiveBytes(allocation, -getCellShareBytes(getLength(handle)));
+    if (page.isDraining && page.liveCount == 0) {
+      page.isDraining = false;
+      drainingCount--;
+    }
     if (allocation.isEvacuating) {
       releaseIfEmpty(allocation);
       return;
     }
-    if (page == sizeClass.currentPage) {
+    if (page == sizeClass.currentPage || page.isDraining) {
       return;
     }
     if (page.liveCount == 0) {
@@ -267,6 +285,40 @@ final class RecordHeap {
       emptyPages.add(page);
     } else if (wasFull) {
       sizeClass.partialPages.add(page);
+    }
+  }
+
+  /** The cell has left its table. It stays unchanged until {@link #releaseRetainedCell}. */
+  void retainCell(long handle) {
+    retainedCellBytes += getCellShareBytes(getLength(handle));
+  }
+
+  /** Any thread may call this. {@link #freeReleasedCells} then frees the cell. */
+  void releaseRetainedCell(long handle) {
+    synchronized (releasedHandles) {
+      releasedHandles.add(handle);
+      hasReleasedCells = true;
+    }
+  }
+
+  boolean hasReleasedCells() {
+    return hasReleasedCells;
+  }
+
+  void freeReleasedCells(int maxCount) {
+    if (!hasReleasedCells) {
+      return;
+    }
+    synchronized (releasedHandles) {
+      for (int count = Math.min(maxCount, releasedHandles.size()); count > 0; count--) {
+        long handle = releasedHandles.popLong();
+        retainedCellBytes -= getCellShareBytes(getLength(handle));
+        free(handle);
+      }
+      if (releasedHandles.isEmpty()) {
+        releasedHandles.trim(MIN_RELEASED_CAPACITY);
+        hasReleasedCells = false;
+      }
     }
   }
 
@@ -293,13 +345,69 @@ final class RecordHeap {
         > pageBytes / slackDivisor + (long) sizeClassCount * PAGE_BYTES;
   }
 
+  /** Whether any array {@link #needsRelocation}. */
   boolean isEvacuating() {
-    return evacuatingCount > 0;
+    return evacuatingCount > 0 || drainingCount > 0;
+  }
+
+  boolean isDraining() {
+    return drainingCount > 0;
+  }
+
+  /** Returns the bytes that may be stored between two calls of {@link #startDrainingIfDue}. */
+  long getDrainIntervalBytes() {
+    return Math.max(
+        MIN_DRAIN_INTERVAL_BYTES, (long) pageCount * PAGE_BYTES / slackDivisor / DRAIN_DIVISOR);
+  }
+
+  /**
+   * If empty pages are scarce, selects the pages whose records fit into the other pages of their
+   * size class. Records that change their class in a random order leave no page empty until nearly
+   * all have changed, and would otherwise need their memory twice. Unlike an evacuation, this
+   * allocates nothing, and the pages are reused without a garbage collection.
+   */
+  void startDrainingIfDue() {
+    long intervalBytes = getDrainIntervalBytes();
+    long emptyBytes = (long) emptyPages.size() * PAGE_BYTES;
+    long freeCellBytes = (long) pageCount * PAGE_BYTES - emptyBytes - liveCellBytes;
+    if (emptyBytes > 2 * intervalBytes
+        || freeCellBytes < intervalBytes + (long) sizeClassCount * PAGE_BYTES) {
+      return;
+    }
+    resetFilterIfUnused();
+    for (SizeClass sizeClass : sizeClasses) {
+      if (sizeClass != null && sizeClass.partialPages.size() > 1) {
+        drainSparsestPages(sizeClass);
+      }
+    }
+  }
+
+  private void drainSparsestPages(SizeClass sizeClass) {
+    List<Page> pages = new ArrayList<>(sizeClass.partialPages);
+    pages.sort(Comparator.comparingInt(page -> page.liveCount));
+    int cellsPerPage = PAGE_BYTES / pages.getFirst().cellBytes;
+    long freeCellCount = pages.stream().mapToLong(page -> cellsPerPage - page.liveCount).sum();
+    for (Page page : pages.subList(0, (int) (freeCellCount / cellsPerPage))) {
+      sizeClass.partialPages.remove(page);
+      page.isDraining = true;
+      drainingCount++;
+      addToEvacuationFilter(page.address, PAGE_BYTES);
+    }
+  }
+
+  private void resetFilterIfUnused() {
+    if (!isEvacuating()) {
+      evacuationFilter = new long[Integer.highestOneBit(pageCount / 8 + 1)];
+    }
   }
 
   /** Whether the array must be stored again and freed, so that the evacuation can end. */
   boolean needsRelocation(long handle) {
-    return handle > 0 && getAllocation(handle).isEvacuating;
+    if (handle <= 0) {
+      return false;
+    }
+    Page page = getPage(handle);
+    return page.isDraining || page.allocation.isEvacuating;
   }
 
   /** If not, {@link #needsRelocation} is false. It needs no search, and takes any number. */
@@ -312,9 +420,9 @@ final class RecordHeap {
     return (int) (bitIndex >>> 6) & (evacuationFilter.length - 1);
   }
 
-  private void addToEvacuationFilter(MemorySegment memory) {
-    long lastBitIndex = (memory.address() + memory.byteSize() - 1) / PAGE_BYTES;
-    for (long bitIndex = memory.address() / PAGE_BYTES; bitIndex <= lastBitIndex; bitIndex++) {
+  private void addToEvacuationFilter(long address, long byteCount) {
+    long lastBitIndex = (address + byteCount - 1) / PAGE_BYTES;
+    for (long bitIndex = address / PAGE_BYTES; bitIndex <= lastBitIndex; bitIndex++) {
       evacuationFilter[getFilterIndex(bitIndex)] |= 1L << bitIndex;
     }
   }
@@ -333,17 +441,15 @@ final class RecordHeap {
     // An evacuation may allocate all that it moves before it releases any memory.
     long pageBytes = (long) pageCount * PAGE_BYTES;
     long budgetBytes = Math.max(pageBytes / 2, pageBytes - liveCellBytes) / slackDivisor;
-    if (!isEvacuating()) {
-      evacuationFilter = new long[Integer.highestOneBit(pageCount / 8 + 1)];
-    }
+    resetFilterIfUnused();
     for (Allocation allocation : candidates) {
-      if (isEvacuating() && allocation.liveBytes > budgetBytes) {
+      if (evacuatingCount > 0 && allocation.liveBytes > budgetBytes) {
         break;
       }
       budgetBytes -= allocation.liveBytes;
       allocation.isEvacuating = true;
       evacuatingCount++;
-      addToEvacuationFilter(allocation.memory);
+      addToEvacuationFilter(allocation.memory.address(), allocation.memory.byteSize());
       releaseIfEmpty(allocation);
     }
     emptyPages.removeIf(page -> page.allocation.isEvacuating);

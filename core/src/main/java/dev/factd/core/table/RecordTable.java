@@ -1,5 +1,7 @@
 package dev.factd.core.table;
 
+import dev.factd.consensus.SnapshotAbandonedException;
+import dev.factd.core.table.OriginalRecords.Original;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -12,13 +14,9 @@ import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +29,11 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing throws between an access and its fence.
 public final class RecordTable {
   private static final int COMPACTION_PAGE_SIZE = 1024;
+  private static final int MIN_VISIT_COUNT = 64;
   // Readers wait for this many copies at most.
   private static final int PUT_GROUP_SIZE = 16;
+  // More than a change retains, so that the next changes reuse the cells of written originals.
+  private static final int FREED_CELLS_PER_CHANGE = 2;
 
   private final LongTable handles;
   private final int stampBytes;
@@ -44,6 +45,10 @@ public final class RecordTable {
 
   private final List<Snapshot> openSnapshots = new CopyOnWriteArrayList<>();
   private long compactionCursor;
+  // The bytes that puts have stored in new cells since the last check for pages to drain.
+  private long storedBytes;
+  // The records that the next put must visit, so that a scan ends within each drain interval.
+  private double dueVisitCount;
 
   /** Receives the records of a snapshot. A record may repeat. */
   public interface RecordConsumer {
@@ -112,7 +117,7 @@ public final class RecordTable {
 
   /** Whether {@link #compact} has work. Exact on the writer thread, otherwise recent. */
   public boolean needsCompaction() {
-    return heap.isEvacuating() || heap.isFragmented();
+    return heap.hasReleasedCells() || heap.isEvacuating() || heap.isFragmented();
   }
 
   /**
@@ -120,9 +125,39 @@ public final class RecordTable {
    * were removed. Call it on the writer thread.
    */
   public void compact(int count) {
+    heap.freeReleasedCells(count);
     if (!heap.isEvacuating() && heap.isFragmented()) {
       heap.startEvacuation();
     }
+    relocateRecords(count);
+  }
+
+  /**
+   * Call before a put. It bounds the free cells at any rate of writes, also in the replay of a log,
+   * where nothing calls {@link #compact}.
+   */
+  private void reclaimCellsIfDue() {
+    if (dueVisitCount >= MIN_VISIT_COUNT) {
+      int count = (int) Math.min(dueVisitCount, getSize());
+      dueVisitCount = 0;
+      relocateRecords(count);
+    }
+    if (storedBytes >= heap.getDrainIntervalBytes()) {
+      storedBytes = 0;
+      heap.startDrainingIfDue();
+    }
+  }
+
+  private void recordStoredCell(int length) {
+    if (length <= RecordHeap.MAX_CELL_BYTES) {
+      storedBytes += length;
+      if (heap.isDraining()) {
+        dueVisitCount += (double) getSize() * length / heap.getDrainIntervalBytes();
+      }
+    }
+  }
+
+  private void relocateRecords(int count) {
     LongList page = new LongArrayList();
     for (int remaining = count;
         remaining > 0 && heap.isEvacuating();
@@ -138,13 +173,28 @@ public final class RecordTable {
       prefetchAll(page);
       for (int index = 0; index < page.size(); index++) {
         byte[] record = Objects.requireNonNull(load(page.getLong(index)));
-        replaceRecord(
-            page.getLong(index), handles.get(page.getLong(index)), record, 0, record.length);
+        long hash = page.getLong(index);
+        replaceRecord(hash, handles.get(hash), false, record, 0, record.length);
       }
       if (compactionCursor == 0) {
         return;
       }
     }
+  }
+
+  /**
+   * Returns the memory that the record of {@code hash} adds if it gets {@code byteCount} longer.
+   */
+  public MemorySize computeGrowth(long hash, int byteCount) {
+    long handle = handles.get(hash);
+    if (handle <= 0) {
+      return MemorySize.ZERO;
+    }
+    int length = RecordHeap.getLength(handle);
+    return stampBytes + length + byteCount > RecordHeap.MAX_CELL_BYTES
+        ? MemorySize.ofRecord(stampBytes + length + byteCount)
+        : MemorySize.ofOffHeap(
+            RecordHeap.getCellBytes(length + byteCount) - RecordHeap.getCellBytes(length));
   }
 
   public boolean contains(long hash) {
@@ -254,14 +304,16 @@ public final class RecordTable {
   }
 
   public void put(long hash, byte[] source, int offset, int length) {
-    preserveOriginal(hash);
+    reclaimCellsIfDue();
+    boolean isRetained = preserveOriginal(hash, length);
     long handle = handles.get(hash);
-    if (shouldReuseCell(handle, length)) {
+    if (!isRetained && shouldReuseCell(handle, length)) {
       long lockStamp = freeLock.writeLock();
       overwriteRecord(hash, handle, source, offset, length);
       freeLock.unlockWrite(lockStamp);
     } else {
-      replaceRecord(hash, handle, source, offset, length);
+      replaceRecord(hash, handle, isRetained, source, offset, length);
+      recordStoredCell(length);
     }
   }
 
@@ -276,19 +328,21 @@ public final class RecordTable {
       int end = Math.min(hashes.size(), start + PUT_GROUP_SIZE);
       int startOffset = start == 0 ? 0 : endOffsets.getInt(start - 1);
       boolean hasReusedCell = false;
+      reclaimCellsIfDue();
       for (int index = start, offset = startOffset;
           index < end;
           offset = endOffsets.getInt(index++)) {
         long hash = hashes.getLong(index);
         int length = endOffsets.getInt(index) - offset;
-        preserveOriginal(hash);
+        boolean isRetained = preserveOriginal(hash, length);
         long handle = handles.get(hash);
-        if (shouldReuseCell(handle, length)) {
+        if (!isRetained && shouldReuseCell(handle, length)) {
           hasReusedCell = true;
           reusedHandles[index - start] = handle;
         } else {
           reusedHandles[index - start] = 0;
-          replaceRecord(hash, handle, source, offset, length);
+          replaceRecord(hash, handle, isRetained, source, offset, length);
+          recordStoredCell(length);
         }
       }
       if (hasReusedCell) {
@@ -343,22 +397,34 @@ public final class RecordTable {
     return stampBytes == 0 ? 0 : ByteReader.readLongAt(source, offset);
   }
 
-  /** Stores a record in new memory. {@code handle} is that of the previous one, or 0. */
-  private void replaceRecord(long hash, long handle, byte[] source, int offset, int length) {
+  /**
+   * Stores a record in new memory. {@code handle} is that of the previous one, or 0. If {@code
+   * isRetained}, a snapshot owns that cell.
+   */
+  private void replaceRecord(
+      long hash, long handle, boolean isRetained, byte[] source, int offset, int length) {
     long newHandle = storeRecord(source, offset, length);
     long lockStamp = handle == 0 ? 0 : freeLock.writeLock();
     handles.put(hash, newHandle, readStamp(source, offset));
     if (handle != 0) {
-      heap.free(handle);
+      removeCell(handle, isRetained);
       freeLock.unlockWrite(lockStamp);
     }
   }
 
+  private void removeCell(long handle, boolean isRetained) {
+    if (isRetained) {
+      heap.retainCell(handle);
+    } else {
+      heap.free(handle);
+    }
+  }
+
   public void remove(long hash) {
-    preserveOriginal(hash);
+    boolean isRetained = preserveOriginal(hash, 0);
     if (contains(hash)) {
       long lockStamp = freeLock.writeLock();
-      heap.free(handles.remove(hash));
+      removeCell(handles.remove(hash), isRetained);
       freeLock.unlockWrite(lockStamp);
     }
   }
@@ -385,28 +451,30 @@ public final class RecordTable {
     return hashes;
   }
 
-  private void preserveOriginal(long hash) {
+  /**
+   * Call before a record is replaced by one of {@code newLength} bytes, or 0 for a removal. Returns
+   * whether a snapshot has taken its cell.
+   */
+  private boolean preserveOriginal(long hash, int newLength) {
     if (openSnapshots.isEmpty()) {
-      return;
+      return false;
     }
+    heap.freeReleasedCells(FREED_CELLS_PER_CHANGE);
+    boolean isRetained = false;
     for (Snapshot snapshot : openSnapshots) {
-      if (hash >>> 32 >= snapshot.writtenCursor
-          && snapshot.changedHashes.get(HashCommon.mix(hash)) == 0) {
-        byte[] record = load(hash);
-        if (record != null) {
-          snapshot.originals.add(Map.entry(hash, record));
-        }
-        // After the original, which the snapshot's thread then finds if it skips the record.
-        snapshot.changedHashes.put(HashCommon.mix(hash), 1);
-        snapshot.retainedBytes.addAndGet(
-            Snapshot.CHANGE_OVERHEAD_BYTES + (record == null ? 0L : record.length));
-      }
+      isRetained |= snapshot.addOriginal(hash, newLength, !isRetained);
     }
+    return isRetained;
+  }
+
+  /** Like {@link #captureSnapshot(SnapshotBudget)}, without a limit. */
+  public Snapshot captureSnapshot() {
+    return captureSnapshot(new SnapshotBudget());
   }
 
   /** Captures the current records in constant time. Call it on the writer thread. */
-  public Snapshot captureSnapshot() {
-    Snapshot snapshot = new Snapshot();
+  public Snapshot captureSnapshot(SnapshotBudget budget) {
+    Snapshot snapshot = new Snapshot(budget);
     openSnapshots.add(snapshot);
     return snapshot;
   }
@@ -441,32 +509,79 @@ public final class RecordTable {
     }
   }
 
-  /** The records at one moment. Another thread may write them while the table changes. */
+  /**
+   * The records at one moment. Another thread may write them while the table changes. A snapshot
+   * whose original records exceed its budget is abandoned.
+   */
   public final class Snapshot {
-    private static final int CHANGE_OVERHEAD_BYTES = 128;
     private static final int BUFFER_BYTES = 64 << 10;
+    // An index up to this size may grow on a full node, whose snapshots must still end.
+    private static final int MAX_UNCHECKED_INDEX_BYTES = 1 << 20;
 
-    private final AtomicLong retainedBytes = new AtomicLong();
+    private final SnapshotBudget budget;
     // The hashes that changed before they were written, and their unwritten original records.
     // The hashes are mixed again, because most have high tags.
     private final LongTable changedHashes = new LongTable(0);
-    private final Queue<Map.Entry<Long, byte[]>> originals = new ConcurrentLinkedQueue<>();
+    private final OriginalRecords originals;
     // The tags below it have been written.
     private volatile long writtenCursor;
     private final int size = getSize();
 
-    private Snapshot() {}
+    private Snapshot(SnapshotBudget budget) {
+      this.budget = budget;
+      originals = new OriginalRecords(heap, budget, stampBytes);
+    }
+
+    /** Returns whether this snapshot has taken the record's cell. See {@link #preserveOriginal}. */
+    private boolean addOriginal(long hash, int newLength, boolean canTakeCell) {
+      if (hash >>> 32 < writtenCursor || changedHashes.get(HashCommon.mix(hash)) != 0) {
+        return false;
+      }
+      long handle = handles.get(hash);
+      boolean prefersCell = handle > 0 && !budget.shouldPreferHeap();
+      boolean takesCell =
+          prefersCell
+              && canTakeCell
+              // A removal or a tombstone adds less memory than a copy of the original would.
+              && (newLength <= RecordHeap.getLength(handle) / 8
+                  || budget.tryAcquireOffHeap(newLength));
+      if (takesCell) {
+        originals.add(createCellOriginal(hash, handle));
+      } else if (handle != 0) {
+        byte[] record = Objects.requireNonNull(load(hash));
+        if (prefersCell && !canTakeCell && budget.tryAcquireOffHeap(record.length)) {
+          long copyHandle = storeRecord(record, 0, record.length);
+          heap.retainCell(copyHandle);
+          originals.add(createCellOriginal(hash, copyHandle));
+        } else {
+          originals.add(new Original(hash, 0, 0, record));
+        }
+      }
+      // After the original, which the snapshot's thread then finds if it skips the record.
+      changedHashes.put(HashCommon.mix(hash), 1);
+      if ((handle != 0 && budget.isHeapExceeded())
+          || (budget.isOffHeapExhausted()
+              && changedHashes.getMemoryBytes() > MAX_UNCHECKED_INDEX_BYTES)) {
+        close();
+      }
+      return takesCell;
+    }
+
+    private Original createCellOriginal(long hash, long handle) {
+      return new Original(hash, stampBytes == 0 ? 0 : getStamp(hash), handle, null);
+    }
 
     /** Records come in table order, so a reader must create its table with this size. */
     public int getRecordCount() {
       return size;
     }
 
-    /** Estimates the heap that the original records take until {@link #writeTo} starts. */
-    public long getRetainedBytes() {
-      return retainedBytes.get();
+    /** Returns the memory of the original records that wait for {@link #writeTo}. */
+    public MemorySize getRetainedSize() {
+      return originals.getSize();
     }
 
+    /** Throws {@link SnapshotAbandonedException}, after which {@code output} is invalid. */
     public void writeTo(DataOutputStream output) throws IOException {
       LongList page = new LongArrayList();
       byte[] cell = new byte[RecordHeap.MAX_CELL_BYTES];
@@ -487,6 +602,7 @@ public final class RecordTable {
           if (largeRecord != null) {
             flushBuffer(buffer, output);
             writeRecord(output, hash, largeRecord);
+            writeOriginals(output);
           } else {
             if (buffer.remaining() < Long.BYTES + Integer.BYTES + length) {
               flushBuffer(buffer, output);
@@ -496,14 +612,21 @@ public final class RecordTable {
         }
         flushBuffer(buffer, output);
         writtenCursor = cursor == 0 ? LongTable.TAG_LIMIT : cursor;
-        for (Map.Entry<Long, byte[]> original; (original = originals.poll()) != null; ) {
-          writeRecord(output, original.getKey(), original.getValue());
-        }
+        writeOriginals(output);
       } while (cursor != 0);
       output.writeLong(0);
     }
 
+    /** This also detects an abandonment, after which changed records may have been written. */
+    private void writeOriginals(DataOutputStream output) throws IOException {
+      for (Original original; (original = originals.takeNext()) != null; ) {
+        writeRecord(output, original.hash(), Objects.requireNonNull(original.array()));
+      }
+    }
+
     public void close() {
+      // In this order, so that no change goes unrecorded while writeTo can still succeed.
+      originals.discardAll();
       openSnapshots.remove(this);
     }
 

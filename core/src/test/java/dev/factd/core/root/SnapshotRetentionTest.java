@@ -1,6 +1,5 @@
 package dev.factd.core.root;
 
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,12 +8,10 @@ import dev.factd.protocol.Change;
 import dev.factd.protocol.Put;
 import dev.factd.protocol.WriteOutcome;
 import dev.factd.protocol.WriteRequest;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heap that an open snapshot takes while its thread waits for the disk. */
 class SnapshotRetentionTest {
@@ -27,13 +24,10 @@ class SnapshotRetentionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each deleted record is copied to the heap, without a limit",
-      withExceptions = OpenBugException.class)
   void deletesOfLargeRecordsRetainLittleHeap() {
     long retainedBytes = measureRetainedBytes(2_000);
 
-    assertBugIsFixed(() -> assertThat(retainedBytes).isLessThan(MAX_RETAINED_BYTES));
+    assertThat(retainedBytes).isLessThan(MAX_RETAINED_BYTES);
   }
 
   private static long measureRetainedBytes(int valueBytes) {

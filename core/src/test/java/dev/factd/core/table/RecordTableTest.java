@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -240,6 +241,26 @@ class RecordTableTest {
     }
 
     assertThat(table.getMemorySize().getTotalBytes()).isLessThan(20_000L * 400 * 3 / 2);
+  }
+
+  /** No page becomes empty by itself until most records have left, and nothing calls compact. */
+  @ParameterizedTest
+  @ValueSource(ints = {40, 1_024, 4_096})
+  void recordsThatChangeTheirSizeClassInRandomOrderNeedLittleFurtherMemory(int length) {
+    int count = (32 << 20) / length;
+    RecordTable table = new RecordTable(count);
+    long slotBytes = table.getMemorySize().offHeapBytes();
+    List<Integer> indexes = new ArrayList<>(IntStream.range(0, count).boxed().toList());
+    indexes.forEach(index -> table.put(getHash(index), new byte[length]));
+    Collections.shuffle(indexes, new Random(1));
+
+    for (int index : indexes) {
+      table.put(getHash(index), Arrays.copyOf(Ints.toByteArray(index), length + 1));
+    }
+
+    assertThat(table.getMemorySize().offHeapBytes() - slotBytes)
+        .isLessThan(table.getLiveSize().offHeapBytes() * 108 / 100);
+    assertThat(indexes).allMatch(index -> Ints.fromByteArray(table.get(getHash(index))) == index);
   }
 
   @Test

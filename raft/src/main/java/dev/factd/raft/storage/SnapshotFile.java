@@ -45,6 +45,11 @@ public record SnapshotFile(
   /** Produces the uncompressed state. */
   public interface StateWriter {
     void writeTo(OutputStream output) throws IOException;
+
+    /** While this is true, the writer does not wait for the syncs that bound the dirty pages. */
+    default boolean isUrgent() {
+      return false;
+    }
   }
 
   /**
@@ -70,7 +75,7 @@ public record SnapshotFile(
   static SnapshotFile write(Disk disk, Path path, SnapshotMeta meta, StateWriter state)
       throws IOException {
     try (FileChannel channel = FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING)) {
-      FileSink sink = new FileSink(disk, path, channel);
+      FileSink sink = new FileSink(disk, path, channel, state);
       sink.write(
           FileFormat.SNAPSHOT
               .allocateBuffer(Integer.BYTES)
@@ -143,12 +148,14 @@ public record SnapshotFile(
     private final Disk disk;
     private final Path path;
     private final FileChannel channel;
+    private final StateWriter state;
     private final CRC32C checksum = new CRC32C();
     private long writtenBytes;
     private long syncedBytes;
 
-    FileSink(Disk disk, Path path, FileChannel channel) {
+    FileSink(Disk disk, Path path, FileChannel channel, StateWriter state) {
       this.disk = disk;
+      this.state = state;
       this.path = path;
       this.channel = channel;
     }
@@ -163,7 +170,7 @@ public record SnapshotFile(
       checksum.update(data, offset, length);
       disk.writeFully(path, channel, ByteBuffer.wrap(data, offset, length), writtenBytes);
       writtenBytes += length;
-      if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
+      if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES && !state.isUrgent()) {
         DurableFiles.syncChannel(channel, false);
         syncedBytes = writtenBytes;
       }

@@ -2,6 +2,7 @@ package dev.factd.server.grpc;
 
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import com.google.protobuf.ByteString;
+import dev.factd.consensus.SnapshotAbandonedException;
 import dev.factd.consensus.StateMachine;
 import dev.factd.core.node.Node;
 import dev.factd.protocol.BackupGrpc;
@@ -95,6 +96,8 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
         return observer.isCancelled() ? Status.CANCELLED : Status.OK;
       } catch (AccessDeniedException e) {
         return AuthorizationInterceptor.toStatus(e);
+      } catch (SnapshotAbandonedException e) {
+        return Status.UNAVAILABLE.withDescription(e.getMessage());
       } catch (IOException e) {
         return Status.FAILED_PRECONDITION.withDescription(
             "cannot use the scratch file " + scratchFile.path() + ": " + e);

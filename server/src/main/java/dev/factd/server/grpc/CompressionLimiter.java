@@ -24,7 +24,7 @@ final class CompressionLimiter {
   }
 
   /**
-   * Waits for a permit, or until {@code snapshot} retains more than its share of the heap. Returns
+   * Waits for a permit, or until {@code snapshot} retains more than its share of memory. Returns
    * the action that the caller runs after the compression.
    */
   Runnable waitForAdmission(StateMachine.Snapshot snapshot) {
@@ -32,7 +32,7 @@ final class CompressionLimiter {
     try {
       while (!Uninterruptibles.tryAcquireUninterruptibly(permits, POLL_INTERVAL)) {
         long shareBytes = Math.max(MIN_SHARE_BYTES, maxRetainedBytes / waiterCount.get());
-        if (snapshot.getRetainedBytes() > shareBytes) {
+        if (snapshot.getRetainedBytes() + snapshot.getRetainedOffHeapBytes() > shareBytes) {
           return () -> {};
         }
       }

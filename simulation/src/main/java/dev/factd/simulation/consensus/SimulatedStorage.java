@@ -5,6 +5,7 @@ import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
 import com.google.protobuf.ByteString;
 import dev.factd.consensus.LogPosition;
+import dev.factd.consensus.SnapshotAbandonedException;
 import dev.factd.consensus.SnapshotPreloader;
 import dev.factd.consensus.StateMachine;
 import dev.factd.consensus.raft.Entry;
@@ -140,11 +141,21 @@ final class SimulatedStorage implements ReplicaStorage {
       LogPosition position,
       Membership membership,
       StateMachine.Snapshot capture,
-      Consumer<SnapshotInfo> callback) {
+      Consumer<SnapshotInfo> callback,
+      Runnable onAbandoned) {
     loop.schedule(
         scheduler.drawLogUniform(100 * MICROSECOND, 300 * MILLISECOND),
         () -> {
-          ByteString state = Snapshots.writeSnapshot(capture);
+          ByteString state;
+          try {
+            state = Snapshots.writeSnapshot(capture);
+          } catch (UncheckedIOException error) {
+            if (!(error.getCause() instanceof SnapshotAbandonedException)) {
+              throw error;
+            }
+            onAbandoned.run();
+            return;
+          }
           SnapshotInfo snapshot =
               new SnapshotInfo(position, membership, state.size(), state.hashCode());
           storeSnapshot(snapshot, state, () -> callback.accept(snapshot));

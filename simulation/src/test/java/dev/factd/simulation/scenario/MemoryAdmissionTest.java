@@ -15,6 +15,7 @@ import dev.factd.protocol.Topology;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Worker;
+import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
@@ -202,7 +203,10 @@ class MemoryAdmissionTest {
               })
           .hasMessageContaining("short of memory");
 
-      assertThat(context.getStatus(TestCluster.SHARD_LEADER).getShards(0).getMemoryBytes())
+      var shard = context.getStatus(TestCluster.SHARD_LEADER).getShards(0);
+      // A recovery would add 7 bytes for each key, of which 5% of the limit need no reserve.
+      long reservedBytes = 7 * 101 * shard.getFactCount() - followerLimitBytes / 20;
+      assertThat(shard.getMemoryBytes() + reservedBytes)
           .isBetween(followerLimitBytes * 65 / 100, followerLimitBytes * 85 / 100);
     }
   }
@@ -245,6 +249,67 @@ class MemoryAdmissionTest {
       context.runFor(30_000);
 
       assertThat(getStaleCount(context)).isZero();
+    }
+  }
+
+  @Test
+  void firstCommitsWithinTheirReservationFitAfterValuesHaveGrownToTheirLevel() {
+    try (TestCluster context = new TestCluster(14)) {
+      context.waitFor(startPuts(context, 0, 0, 100, 9_000));
+      context.waitFor(startDefines(context, 0, 16_000, createProgram(4)));
+      limitMemory(context, 3, 12_000_000);
+      assertThatThrownBy(
+              () -> {
+                for (int valueBytes = 9_000; valueBytes < 200_000; valueBytes += valueBytes / 10) {
+                  for (int index = 0; index < 100; index += 5) {
+                    context.waitFor(startPuts(context, 0, index, 5, valueBytes));
+                    context.runFor(300);
+                  }
+                }
+              })
+          .hasMessageContaining("over 90%");
+
+      context.startWorker();
+      context.runFor(30_000);
+
+      assertThat(getStaleCount(context)).isZero();
+    }
+  }
+
+  @Test
+  void everyAdmittedSmallRecordCanChange() {
+    try (TestCluster context = new TestCluster(15)) {
+      limitMemory(context, 3, 4_000_000);
+      int[] recordCount = {0};
+      assertThatThrownBy(
+              () -> {
+                for (; recordCount[0] < 200_000; recordCount[0] += 200) {
+                  context.waitFor(startSmallPuts(context, recordCount[0], 1));
+                  context.runFor(300);
+                }
+              })
+          .hasMessageContaining("over 75%");
+
+      for (int index = 0; index < recordCount[0]; index += 200) {
+        context.waitFor(startSmallPuts(context, index, 2));
+        context.runFor(300);
+      }
+
+      assertThat(peakUtilization).isLessThan(0.92);
+    }
+  }
+
+  @Test
+  void firstChangeOfARecordIsRefusedOnlyIfItsLargerCellDoesNotFit() {
+    try (TestCluster context = new TestCluster(16)) {
+      context.putEvidence("rate", 1);
+      context.putEvidence("fee", 1);
+      context.putEvidence("rate", 2);
+      WideRunMemoryTest.setUsedPercent(context, 99);
+
+      context.putEvidence("rate", 3);
+
+      assertThatThrownBy(() -> context.putEvidence("fee", 2)).hasMessageContaining("over 98%");
     }
   }
 
@@ -381,6 +446,15 @@ class MemoryAdmissionTest {
       request.addDefinitions(definition);
     }
     return context.getApi(0).define(request.build(), Cancellation.NONE);
+  }
+
+  private static CompletableFuture<?> startSmallPuts(
+      TestCluster context, int firstIndex, long value) {
+    WriteRequest.Builder request = WriteRequest.newBuilder().setMaxHoldMs(0);
+    for (int index = firstIndex; index < firstIndex + 200; index++) {
+      request.addChanges(Writer.createPut("list/" + index, value));
+    }
+    return context.getApi(0).write(context.writer.assignWriteId(request));
   }
 
   private static long getStaleCount(TestCluster context) {

@@ -2,7 +2,6 @@ package dev.factd.simulation.scenario;
 
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.factd.simulation.runtime.Scheduler.SECOND;
-import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,7 +15,6 @@ import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.RaftSettings;
-import dev.factd.testsupport.OpenBugException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One client's load beside another's requests. The load bypasses the oracle. */
 class OverloadIsolationTest {
@@ -72,13 +69,10 @@ class OverloadIsolationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each overwritten record is copied to the heap, without a limit",
-      withExceptions = OpenBugException.class)
   void backupRetainsLittleHeapUnderOverwrites() {
     long retainedBytes = measureBackupRetainedBytes("rate/");
 
-    assertBugIsFixed(() -> assertThat(retainedBytes).isLessThan(8 << 20));
+    assertThat(retainedBytes).isLessThan(8 << 20);
   }
 
   /** Returns the most keys that node 1 has read in one task. A refused call reads none. */

@@ -43,13 +43,10 @@ class UnreservedGrowthTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the forecast omits closure segments",
-      withExceptions = OpenBugException.class)
   void wideFactsReserveTheirGrowthAfterARecovery() {
     CompletableFuture<WriteResponse> write = writeNearTheLimit(100);
 
-    assertBugIsFixed(() -> assertThat(write).isCompletedExceptionally());
+    assertThat(write.exceptionNow()).hasMessageContaining("75%");
   }
 
   /** Defines all facts before the first runs. Returns the outcome of the last result. */

@@ -171,6 +171,38 @@ class WideRunMemoryTest {
     }
   }
 
+  @Test
+  void shardImportsNoFirstPartOfALargeClosure() {
+    try (TestCluster context = new TestCluster(2, 2)) {
+      List<Key> parts = new ArrayList<>();
+      for (int partIndex = 0; partIndex < 480; partIndex++) {
+        String prefix = "r" + partIndex + "/";
+        String part = context.findKey("part" + partIndex + "/", 0);
+        List<Key> rows =
+            IntStream.range(0, 1_000).mapToObj(row -> Key.ofEvidence(prefix + row)).toList();
+        context.defineFact(part, TestCluster.createProgram(10, 0, rows.toArray(Key[]::new)), rows);
+        parts.add(Key.ofFact(part));
+      }
+      String base = context.findKey("base/", 0);
+      String total = context.findKey("total/", 1);
+      context.defineFact(base, TestCluster.createProgram(10, 0, parts.toArray(Key[]::new)), parts);
+      ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      IntStream.rangeClosed(0, parts.size()).forEach(_ -> worker.commitJob(worker.takeJob()));
+      worker.close();
+      context.waitUntilValid(base);
+      context.defineFact(total, Key.ofFact(base));
+      setUsedPercent(context, 95);
+
+      context.startWorker();
+      context.runFor(5_000);
+
+      assertThat(context.getStatus(TestCluster.SHARD_LEADER).getShards(1).getMemoryBytes())
+          .isLessThan(1 << 20);
+      setUsedPercent(context, 50);
+      context.waitUntilValid(total);
+    }
+  }
+
   private static long getIndexBytes(TestCluster context) {
     context.runFor(200);
     return context.getStatus(TestCluster.SHARD_LEADER).getShards(0).getIndexBytes();

@@ -271,6 +271,15 @@ public final class InputSubscriber {
 
   /** Logs a part of an input's segments, and requests the next one when they have applied. */
   private void importPart(RequestedInput input, InputUpdate update, ShardMessage message) {
+    if (input.isWaitingForMemory) {
+      return;
+    }
+    // No request has announced the first part. One that does not fit is dropped, and sent again.
+    if (!input.isPartAdmitted && !resolver.admitPart()) {
+      requestNextPart(input);
+      return;
+    }
+    input.isPartAdmitted = false;
     input.nextPart = update.getNextPart();
     for (long segmentId : update.getSegmentIdsList()) {
       resolver.importSegment(segmentId, message.getSegmentsOrThrow(segmentId));
@@ -279,7 +288,10 @@ public final class InputSubscriber {
   }
 
   private void requestNextPart(RequestedInput input) {
-    if (input.userCount == 0 || input.isDelivered() || resolver.admitPart()) {
+    boolean isOpen = input.userCount > 0 && !input.isDelivered();
+    input.isPartAdmitted = isOpen && resolver.admitPart();
+    input.isWaitingForMemory = isOpen && !input.isPartAdmitted;
+    if (!input.isWaitingForMemory) {
       repeatOpenRequest(input);
     } else {
       term.loop().schedule(InputResolver.IMPORT_RETRY_NANOS, () -> requestNextPart(input));

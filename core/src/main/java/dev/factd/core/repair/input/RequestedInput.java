@@ -32,6 +32,13 @@ public final class RequestedInput {
   /** The first closure segment that has not arrived, after a part of them has. */
   @Nullable SegmentCursor nextPart;
 
+  /**
+   * Whether the memory for the next part is admitted, and whether an admission is being retried.
+   */
+  boolean isPartAdmitted;
+
+  boolean isWaitingForMemory;
+
   /** The number of the input's last update among those of all inputs, or 0. */
   long updateNumber;
 
