@@ -27,6 +27,9 @@ public final class HeapBudgets {
   private static final int REQUEST_DIVISOR = 8;
   private static final long MIN_REQUEST_BYTES = 32 << 20;
   private static final long MAX_REQUEST_BYTES = 256 << 20;
+  private static final int QUEUED_WRITE_DIVISOR = 12;
+  private static final long MIN_QUEUED_WRITE_BYTES = 16 << 20;
+  private static final long MAX_QUEUED_WRITE_BYTES = 512 << 20;
   private static final int OFFER_DIVISOR = 12;
   // An offer also has three small objects in each shard that the node leads.
   private static final int OFFER_BYTES = 256;
@@ -46,7 +49,7 @@ public final class HeapBudgets {
   private volatile int replicaCount = 1;
   private volatile long historyBytes;
 
-  void update(long smallestHeapBytes, int localReplicaCount) {
+  public void update(long smallestHeapBytes, int localReplicaCount) {
     heapBytes = smallestHeapBytes;
     replicaCount = Math.max(1, localReplicaCount);
   }
@@ -67,6 +70,12 @@ public final class HeapBudgets {
 
   public static long computeMaxRequestBytes(long heapBytes) {
     return Math.clamp(heapBytes / REQUEST_DIVISOR, MIN_REQUEST_BYTES, MAX_REQUEST_BYTES);
+  }
+
+  /** Returns the heap that writes may take while they wait for an entry of the root log. */
+  public long getMaxQueuedWriteBytes() {
+    return Math.clamp(
+        heapBytes / QUEUED_WRITE_DIVISOR, MIN_QUEUED_WRITE_BYTES, MAX_QUEUED_WRITE_BYTES);
   }
 
   /** Returns the bytes that the offers of a node's workers may take. */

@@ -6,6 +6,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import dev.factd.core.admission.DecodedSizes;
 import dev.factd.core.api.MessageDecoder;
 import dev.factd.core.table.ByteReader;
 import dev.factd.core.wire.LoggedWrite;
@@ -25,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class FlatWrite {
   /** A larger write stays a message, since a copy would cost more than its objects. */
   private static final int MAX_ENCODED_BYTES = 1024;
+
+  // With the id, and an entry in the root leader's map of ids.
+  private static final int ENCODED_OVERHEAD_BYTES = 256;
+  private static final int MESSAGE_OVERHEAD_BYTES = 768;
 
   private static final MessageDecoder<LoggedWrite> DECODER =
       new MessageDecoder<>(LoggedWrite.parser());
@@ -209,6 +214,15 @@ public final class FlatWrite {
 
   int getSerializedSize() {
     return message != null ? message.getSerializedSize() : bytes.length;
+  }
+
+  long estimateHeapBytes() {
+    return message == null
+        ? ENCODED_OVERHEAD_BYTES + bytes.length
+        : MESSAGE_OVERHEAD_BYTES
+            + message.getSerializedSize()
+            + (long) DecodedSizes.MESSAGE_ELEMENT_BYTES * getConditions().size()
+            + (long) Long.BYTES * keyHashCount;
   }
 
   public WriteId getId() {

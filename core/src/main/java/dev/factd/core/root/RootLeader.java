@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.Expiry;
 import dev.factd.core.wire.RootEntry;
@@ -36,6 +37,7 @@ final class RootLeader {
     final List<Expiry> expiries;
     final boolean isDeployment;
     long byteCount;
+    long heapBytes;
 
     Group(List<Expiry> expiries, boolean isDeployment) {
       this.expiries = expiries;
@@ -54,12 +56,14 @@ final class RootLeader {
   private final EventLoop loop;
   private final EvidenceTable table;
   private final Pacing pacing;
+  private final HeapBudgets budgets;
   private final CoalescedTask flush;
   private final CoalescedTask flushTimer;
 
   // An expiry never overtakes an earlier write, which may renew its record.
   private final ArrayDeque<Group> unsentGroups = new ArrayDeque<>();
   private long unsentBytes;
+  private long unsentHeapBytes;
   private long bytesInFlight;
   private int entriesInFlight;
   private long flushedNanos;
@@ -79,7 +83,9 @@ final class RootLeader {
       EventLoop loop,
       RootState state,
       Pacing pacing,
+      HeapBudgets budgets,
       LogClock clock) {
+    this.budgets = budgets;
     this.clock = clock;
     this.pacing = pacing;
     this.flushedNanos = loop.getNanoTime();
@@ -100,14 +106,27 @@ final class RootLeader {
     return Arrays.equals(payload, RESERVATION_PAYLOAD);
   }
 
-  /** Drops a write under overload: its origin bounds its own queue, and sends it again. */
+  /** Drops a write under overload: its origin sends it again while a caller waits. */
   void submitWrites(List<FlatWrite> writes) {
     batchNanos = loop.getNanoTime();
     for (FlatWrite write : writes) {
-      if (unsentBytes + backlog.getByteCount() < MAX_QUEUED_BYTES) {
+      if (unsentBytes + backlog.getByteCount() < MAX_QUEUED_BYTES && hasHeapFor(write)) {
         sequencer.submitWrite(write);
       }
     }
+  }
+
+  /**
+   * The origins' limits do not bound this queue, since an origin forgets a write at its deadline. A
+   * small write of a client without a backlog may exceed the budget by a quarter.
+   */
+  private boolean hasHeapFor(FlatWrite write) {
+    long heapBytes = unsentHeapBytes + backlog.getHeapBytes();
+    long maxBytes = budgets.getMaxQueuedWriteBytes();
+    return heapBytes < maxBytes
+        || (heapBytes < maxBytes + maxBytes / 4
+            && write.estimateHeapBytes() <= MAX_SHARED_GROUP_BYTES
+            && !backlog.hasWrite(write.getId().getClientId()));
   }
 
   /** Half of the next entry is filled in arrival order, and the rest in equal shares. */
@@ -195,6 +214,9 @@ final class RootLeader {
       last.writes.add(write);
       last.byteCount += write.getSerializedSize();
       unsentBytes += write.getSerializedSize();
+      long heapBytes = write.estimateHeapBytes();
+      last.heapBytes += heapBytes;
+      unsentHeapBytes += heapBytes;
       expirer.onChangesQueued(
           write.hasStage() ? Limits.MAX_STAGED_CHANGE_COUNT : write.getKeyHashCount());
     }
@@ -278,6 +300,7 @@ final class RootLeader {
         expiryEntry.addAllExpiries(next.expiries);
       }
       entryBytes += next.byteCount;
+      unsentHeapBytes -= next.heapBytes;
       if (next.isDeployment) {
         break;
       }

@@ -394,7 +394,7 @@ public final class RootReplica implements StateMachine {
         startupExpiry.isClockCurrent()
             ? feed.getClock().startTerm(termId, now)
             : feed.getClock().startTermAfterDowntime(termId, now, loop.getWallClockMillis());
-    leader = new RootLeader(term, getGroup(), loop, state, barrier.getPacing(), clock);
+    leader = new RootLeader(term, getGroup(), loop, state, barrier.getPacing(), budgets, clock);
     leaderStartRevision = feed.getReceivedRevision();
     leaderTicker.startTerm(state.table.getDroppedThrough());
     RootEntry.Builder firstEntry = RootEntry.newBuilder().setTermId(termId);

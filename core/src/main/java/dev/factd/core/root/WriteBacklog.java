@@ -18,6 +18,7 @@ final class WriteBacklog {
       new FairQueue<>(QUANTUM_BYTES, FlatWrite::getSerializedSize);
   private final ArrayDeque<DelayedAction> actions = new ArrayDeque<>();
   private long releasedBytes;
+  private long heapBytes;
 
   WriteBacklog(Consumer<FlatWrite> sink) {
     this.sink = sink;
@@ -31,10 +32,19 @@ final class WriteBacklog {
     return writes.getTotalCost();
   }
 
+  long getHeapBytes() {
+    return heapBytes;
+  }
+
+  boolean hasWrite(long clientId) {
+    return writes.getClientCost(clientId) > 0;
+  }
+
   void addWrite(FlatWrite write) {
+    heapBytes += write.estimateHeapBytes();
     if (write.getKeyHashCount() == 0 && !write.hasStage() && write.getConditions().isEmpty()) {
       // A node takes the completion of an empty write as that of its whole window.
-      runAfterBacklog(() -> sink.accept(write));
+      runAfterBacklog(() -> passWrite(write));
     } else {
       writes.addItem(write.getId().getClientId(), write);
     }
@@ -53,9 +63,14 @@ final class WriteBacklog {
   void releaseWrite() {
     FlatWrite write = writes.removeItem();
     releasedBytes += write.getSerializedSize();
-    sink.accept(write);
+    passWrite(write);
     while (!actions.isEmpty() && actions.element().dueBytes() <= releasedBytes) {
       actions.remove().action().run();
     }
+  }
+
+  private void passWrite(FlatWrite write) {
+    heapBytes -= write.estimateHeapBytes();
+    sink.accept(write);
   }
 }

@@ -31,7 +31,8 @@ import java.util.function.Consumer;
 final class WriteCoalescer {
   private static final long MAX_GROUP_BYTES = 8 << 20;
 
-  // One more write can merge all held writes into one entry, which must fit in a peer message.
+  // Of heap. One more write can merge all held writes into one entry, which must fit in a peer
+  // message.
   private static final long MAX_HELD_BYTES = Limits.MAX_MESSAGE_BYTES / 2;
 
   private record HeldWrite(long order, long arrivalNanos, FlatWrite write) {}
@@ -41,6 +42,7 @@ final class WriteCoalescer {
     final List<HeldWrite> writes = new ArrayList<>();
     final LongList keys = new LongArrayList();
     long bytes;
+    long heapBytes;
     long arrivalNanos;
     long deadlineNanos;
   }
@@ -94,7 +96,8 @@ final class WriteCoalescer {
     group.writes.add(new HeldWrite(arrivalCount++, now, write));
     group.bytes = write.getSerializedSize();
     group.arrivalNanos = now;
-    heldBytes += group.bytes;
+    group.heapBytes = write.estimateHeapBytes();
+    heldBytes += group.heapBytes;
     boolean joinsGroup = Arrays.stream(keys).anyMatch(groupsByKey::containsKey);
     group.deadlineNanos = now + getMaxHoldNanos(write.toMessage(), joinsGroup);
     for (long key : keys) {
@@ -247,6 +250,7 @@ final class WriteCoalescer {
     target.keys.addAll(source.keys);
     source.keys.forEach(key -> groupsByKey.put(key, target));
     target.bytes += source.bytes;
+    target.heapBytes += source.heapBytes;
     target.arrivalNanos += Math.min(0, source.arrivalNanos - target.arrivalNanos);
     target.deadlineNanos += Math.min(0, source.deadlineNanos - target.deadlineNanos);
     return target;
@@ -261,7 +265,7 @@ final class WriteCoalescer {
 
   private void publishGroup(Group group, long now) {
     groups.remove(group);
-    heldBytes -= group.bytes;
+    heldBytes -= group.heapBytes;
     for (long key : group.keys) {
       groupsByKey.remove(key);
       recordPublication(key, now);

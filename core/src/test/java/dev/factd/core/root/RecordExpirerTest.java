@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.api.ManualLoop;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.RootEntry;
@@ -111,7 +112,8 @@ class RecordExpirerTest {
         Reflection.newProxy(
             ConsensusGroup.class,
             (_, _, arguments) -> uncommittedPayloads.add((byte[]) arguments[1]));
-    return new RootLeader(1, group, loop, state, new Pacing(), new LogClock(0, 0, 0));
+    return new RootLeader(
+        1, group, loop, state, new Pacing(), new HeapBudgets(), new LogClock(0, 0, 0));
   }
 
   private void submitPuts(String prefix, int recordCount, int ttlMillis) {

@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,8 @@ class RootLeaderTest {
 
   private final Queue<byte[]> uncommittedPayloads = new ArrayDeque<>();
   private final List<Long> committedSequences = new ArrayList<>();
+
+  private final HeapBudgets budgets = new HeapBudgets();
 
   private final RootLeader leader =
       new RootLeader(
@@ -39,6 +42,7 @@ class RootLeaderTest {
           new StoppedLoop(),
           new RootState(new EvidenceTable()),
           new Pacing(),
+          budgets,
           new LogClock(0, 0, 0));
 
   @Test
@@ -53,6 +57,27 @@ class RootLeaderTest {
     // 128 MiB are queued, and 4 entries are in flight.
     assertThat(firstCount).isEqualTo(128 + 4);
     assertThat(commitEntries()).isEqualTo(writes.size() - firstCount);
+  }
+
+  @Test
+  void queuedWritesFitASmallHeapAndLeaveRoomForALightClient() throws IOException {
+    budgets.update(256 << 20, 1);
+    WriteRequest.Builder write = WriteRequest.newBuilder();
+    IntStream.range(0, 10_000).forEach(index -> write.addConditionsBuilder().setKey("k" + index));
+    for (int sequence = 0; sequence < 200; sequence++) {
+      submitWrite(write.setId(WriteId.newBuilder().setClientId(1).setSequence(sequence)).build());
+    }
+
+    submitWrite(
+        write
+            .clearConditions()
+            .setId(WriteId.newBuilder().setClientId(2).setSequence(1000))
+            .addChanges(Change.newBuilder().setDeleteEvidence("rate"))
+            .build());
+
+    // Each takes over 1 MB of heap. 4 entries are in flight.
+    assertThat(commitEntries()).isBetween(10, 30);
+    assertThat(committedSequences).contains(1000L);
   }
 
   @Test
