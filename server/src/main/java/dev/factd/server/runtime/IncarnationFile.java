@@ -42,7 +42,7 @@ public final class IncarnationFile implements IncarnationStore {
     byte[] payload = Checksums.readPayload(file);
     if (payload == null) {
       LOG.warn(
-          "Ignoring {}, which is unreadable or fails its checksum; the other nodes send its content",
+          "Ignoring {}, whose checksum is wrong or unreadable; the other nodes send its content",
           file);
       return Map.of();
     }

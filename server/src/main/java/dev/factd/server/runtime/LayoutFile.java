@@ -90,7 +90,7 @@ public final class LayoutFile {
         return new MessageDecoder<>(ClusterLayout.parser())
             .decodeStored(CodedInputStream.newInstance(payload));
       }
-      LOG.warn("Ignoring {}, which is unreadable or fails its checksum", file);
+      LOG.warn("Ignoring {}, whose checksum is wrong or unreadable", file);
     }
     if (!existingFiles.isEmpty()) {
       LOG.warn("No layout file is intact, so this node waits until a member sends the layout");
