@@ -20,7 +20,7 @@ final class SecuredNode implements AutoCloseable {
   private final LocalCluster cluster;
 
   /** Adds the token {@code tokenName}, with {@code tokenLimits} as options of add-token. */
-  SecuredNode(Path directory, String heapOption, String tokenName, Stream<String> tokenLimits)
+  SecuredNode(Path directory, String memoryOptions, String tokenName, Stream<String> tokenLimits)
       throws Exception {
     credentials = directory.resolve("credentials");
     String nodes = LocalCluster.formatNodeAddresses(ports.getBasePort(), 1);
@@ -32,7 +32,7 @@ final class SecuredNode implements AutoCloseable {
             .setBasePort(ports.getBasePort())
             .setCredentialsDirectory(credentials)
             .addServerArguments("--shards=2")
-            .addJvmOptions(heapOption)
+            .addJvmOptions(memoryOptions.split(" ", -1))
             .startAndWait(TIMEOUT);
   }
 

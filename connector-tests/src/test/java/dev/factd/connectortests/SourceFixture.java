@@ -60,7 +60,10 @@ abstract class SourceFixture {
     directory = temporaryDirectory;
     node =
         new SecuredNode(
-            directory, "-Xmx2g", TOKEN, Stream.of("--prefix=t", "--prefix=factd/source/t"));
+            directory,
+            getMemoryOptions(),
+            TOKEN,
+            Stream.of("--prefix=t", "--prefix=factd/source/t"));
     postgres = new PostgresServer(node.getTlsFiles());
     client = FactdClient.connect(node.createClientOptions("admin")).withTimeout(TIMEOUT);
     worker =
@@ -77,6 +80,10 @@ abstract class SourceFixture {
                   return value;
                 })
             .start();
+  }
+
+  String getMemoryOptions() {
+    return "-Xmx2g";
   }
 
   @AfterAll

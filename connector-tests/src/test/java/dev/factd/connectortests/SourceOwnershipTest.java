@@ -1,9 +1,13 @@
 package dev.factd.connectortests;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.client.PermanentException;
 import dev.factd.protocol.SourceKeys;
@@ -15,6 +19,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.core.Oid;
 
 class SourceOwnershipTest extends SourceFixture {
   @ParameterizedTest
@@ -100,23 +106,68 @@ class SourceOwnershipTest extends SourceFixture {
 
   @Test
   void stateOfAnEarlierReleaseKeepsItsPrefixesAndCausesASnapshot() throws Exception {
+    createStateOfAnEarlierRelease();
+
+    try (var _ = startSource(AMOUNT_TABLE)) {
+      assertEvidence(AMOUNT_QUERY);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void upgradeReplacesNoRecordsOfANewPrefix(boolean isNewTable) throws Exception {
+    createStateOfAnEarlierRelease();
+    executeSql("CREATE TABLE @_new (id int PRIMARY KEY, amount numeric)");
+    client.put(name + "-new/1", copyFromUtf8("1"));
+    String mapping = AMOUNT_TABLE.replace("@/", "@-new/");
+    String tables =
+        isNewTable ? AMOUNT_TABLE + "," + mapping.replace("\"@\"", "\"@_new\"") : mapping;
+
+    assertThat(launchSource(tables).waitForExit(ExitStatus.FAILURE))
+        .contains("'" + name + "-new/1'", "--snapshot");
+
+    client.delete(name + "-new/1");
+    try (var _ = startSource(tables)) {
+      assertThat(readVersion(isNewTable ? "@/1" : "@-new/1")).isPositive();
+    }
+  }
+
+  /** Stores what release 0.6.0 leaves after it has mirrored {@link #AMOUNT_TABLE}. */
+  private void createStateOfAnEarlierRelease() throws Exception {
     createAmounts(1);
+    startSource(AMOUNT_TABLE).close();
+    client.delete(SourceKeys.getSourceLeaseKey(name));
+    client.delete(SystemKeys.getSourceHeartbeatKey(name));
+    runCommand("source", "remove", name).waitForExit(ExitStatus.OK);
+    Map.Entry<String, String> membership =
+        Iterables.getOnlyElement(
+            postgres
+                .queryMap(
+                    """
+                    SELECT prrelid::int4, concat(p.oid, ' ', p.xmin, ' {', r.oid, '} {}')
+                    FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid
+                    WHERE pubname = 'factd_%s'
+                    """
+                        .formatted(name))
+                .entrySet());
+    Hasher hasher = Hashing.sha256().newHasher().putBoolean(false);
+    hasher.putString(name + "/\0\0id\0{}{}\0", UTF_8).putInt(1).putInt(Oid.INT4).putInt(-1);
+    hasher.putString("amount\0{}{}\0", UTF_8).putInt(2).putInt(Oid.NUMERIC).putInt(-1);
+    hasher.putInt(Integer.parseInt(membership.getKey()));
+    hasher.putString(membership.getValue() + "\0", UTF_8);
     client.putAll(
         Map.of(
             SystemKeys.getSourceStateKey(name),
             copyFromUtf8(
                 """
                 {"instance":"old","generation":1,"timeline":"1/1/postgres",\
-                "schema":{"definitionHash":"00","storage":{"1":{"columnVersions":"1","fileNumber":1}}}}
-                """),
+                "schema":{"definitionHash":"%s","storage":{"%s":{"columnVersions":"1","fileNumber":1}}}}
+                """
+                    .formatted(hasher.hash(), membership.getKey())),
             SystemKeys.getSourcePositionKey(name),
             copyFromUtf8("0/1"),
             name + "/gone",
             copyFromUtf8("1")));
-
-    try (var _ = startSource(AMOUNT_TABLE)) {
-      assertEvidence(AMOUNT_QUERY);
-    }
   }
 
   @Test

@@ -2,6 +2,10 @@ package dev.factd.protocol;
 
 /** The size limits of the API. A request past one is refused with INVALID_ARGUMENT. */
 public final class Limits {
+  /** Ends the message of an OVERLOADED error whose cause is a lasting shortage of memory. */
+  public static final String SHORTAGE_REMEDY =
+      "delete data, add nodes or raise that limit before adding data";
+
   public static final int MAX_KEY_BYTES = 1024;
   public static final int MAX_VALUE_BYTES = 1 << 20;
   public static final int MAX_PARAMETER_BYTES = 64 << 10;

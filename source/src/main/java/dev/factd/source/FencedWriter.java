@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes evidence together with the source's position, one write at a time. Each is conditional on
  * the state record, which a newer instance replaces, and on the previous position, which a recovery
- * of factd may lose. After any exception, the caller must {@link #claimSource} again.
+ * of factd may lose. After any exception but {@link MemoryShortageException}, the caller must
+ * {@link #claimSource} again.
  */
 final class FencedWriter {
   private static final int MAX_ERROR_LENGTH = 2000;
@@ -161,7 +162,7 @@ final class FencedWriter {
         isLarge
             ? CompletableFuture.completedFuture(writeStaged(request))
             : client.async().write(request);
-    runningWrite = new RunningWrite(response, newPosition, isStateChanged);
+    runningWrite = new RunningWrite(response, newPosition, changes.getChange(stateKey) != null);
     isStateChanged = false;
   }
 
@@ -188,6 +189,12 @@ final class FencedWriter {
       lsnVersion = getRevision(response);
       heldMillis = response.getHeldMs();
     } catch (ExecutionException e) {
+      if (e.getCause() instanceof FactdException refusal
+          && String.valueOf(refusal.getMessage()).contains(Limits.SHORTAGE_REMEDY)) {
+        // Even if an attempt applies later, it and the next write test the same position.
+        runningWrite = null;
+        throw new MemoryShortageException(refusal, false);
+      }
       throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }
     runningWrite = null;

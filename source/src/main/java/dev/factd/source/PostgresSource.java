@@ -30,6 +30,9 @@ public final class PostgresSource {
   private final SourceConfig config;
   private final FencedWriter writer;
   private final PrefixClaims claims;
+  private final ShortageCheck shortageCheck;
+  // A MemoryShortageException has ended a session, and no later one has reached the stream.
+  private boolean hasShortage;
   private @Nullable String snapshotCause;
   // A silent server may be waiting for a transaction or scanning, so each timeout doubles it.
   private Duration snapshotTimeout;
@@ -43,6 +46,7 @@ public final class PostgresSource {
     this.config = config;
     this.writer = new FencedWriter(client, config);
     this.claims = new PrefixClaims(client, config, writer, isSnapshotRequested);
+    this.shortageCheck = new ShortageCheck(client, config);
     this.snapshotTimeout = config.queryTimeout;
     this.snapshotCause = isSnapshotRequested ? "--snapshot is set" : null;
   }
@@ -72,6 +76,14 @@ public final class PostgresSource {
           snapshotCause = e.getMessage();
         }
         LOGGER.warn("The source starts again: {}", e.getMessage());
+      } catch (MemoryShortageException e) {
+        hasShortage = true;
+        if (e.needsSnapshot()) {
+          snapshotCause = "the rows of a reload did not fit";
+        }
+        reportError(e, false);
+        LOGGER.warn(
+            "The source waits for memory, or for deletes in PostgreSQL: {}", e.getMessage());
       } catch (FactdException e) {
         LOGGER.warn("The source waits for factd: {}", e.getMessage());
       } catch (SQLException e) {
@@ -105,7 +117,11 @@ public final class PostgresSource {
     catalog.checkServer();
     List<SourceTable> tables = catalog.publishTables();
     try (Database replication = Database.connectForReplication(config)) {
-      claims.claimSource();
+      claims.claimSource(control, tables);
+      if (hasShortage && snapshotCause == null && shortageCheck.haveTablesShrunk(control, tables)) {
+        snapshotCause = "factd is short of memory, and the tables have lost rows";
+      }
+
       ReplicationSlot slot = new ReplicationSlot(control, replication, config);
       SourceSession session = new SourceSession(client, config, writer, catalog, slot);
       ensureSnapshot(session, tables);
@@ -116,7 +132,7 @@ public final class PostgresSource {
   private void ensureSnapshot(SourceSession session, List<SourceTable> tables)
       throws SQLException, IOException, InterruptedException {
     try {
-      session.ensureSnapshot(tables, snapshotCause, snapshotTimeout);
+      session.ensureSnapshot(tables, snapshotCause, hasShortage, snapshotTimeout);
     } catch (SQLException e) {
       if (e.getCause() instanceof SocketTimeoutException) {
         snapshotTimeout = snapshotTimeout.multipliedBy(2);
@@ -124,13 +140,14 @@ public final class PostgresSource {
       throw e;
     }
     snapshotCause = null;
+    hasShortage = false;
     snapshotTimeout = config.queryTimeout;
   }
 
   private void reportError(Exception error, boolean isStopping) throws InterruptedException {
     try {
       writer.reportError(String.valueOf(error.getMessage()), isStopping);
-    } catch (FactdException | RestartException e) {
+    } catch (FactdException | MemoryShortageException | RestartException e) {
       LOGGER.warn("Cannot store the source's error in factd: {}", e.getMessage());
     }
   }

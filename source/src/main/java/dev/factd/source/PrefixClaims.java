@@ -11,6 +11,7 @@ import dev.factd.protocol.SourceKeys;
 import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteRequest;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.Iterator;
 import java.util.List;
 
@@ -47,23 +48,25 @@ public final class PrefixClaims {
   }
 
   /** Claims the source and its prefixes in one write, so a refused instance fences no other. */
-  void claimSource() throws IOException {
+  void claimSource(Database database, List<SourceTable> tables) throws IOException, SQLException {
     List<String> stored = readPrefixes(client, config.name);
     List<String> prefixes = config.listPrefixes();
     ChangeSet claims = createChanges(stored, prefixes);
-    // The state of release 0.6.0 has a position, but no list of prefixes.
-    boolean isUpgrade =
-        stored.isEmpty()
-            && client.get(SystemKeys.getSourcePositionKey(config.name)).getVersion() != 0;
-    if (mayReplaceRecords || isUpgrade || stored.containsAll(prefixes)) {
+    List<String> mirrored = stored;
+    if (stored.isEmpty()) {
+      EvidenceRecord state = client.get(SystemKeys.getSourceStateKey(config.name));
+      Schema schema = SourceState.decodeRecord(state).schema();
+      mirrored = LegacyPrefixes.findPrefixes(database, config, tables, schema);
+    }
+    if (mayReplaceRecords || mirrored.containsAll(prefixes)) {
       writer.claimSource(claims);
     } else {
       checkOtherOwners(claims);
-      checkOtherRecords(stored);
+      checkOtherRecords(mirrored);
       writer.claimSource(claims);
       try {
         // A client may have written during the first scan.
-        checkOtherRecords(stored);
+        checkOtherRecords(mirrored);
       } catch (SourceException e) {
         writer.claimSource(createChanges(prefixes, stored));
         throw e;

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.EvidenceRecord;
 import dev.factd.protocol.SystemKeys;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * before that, the guards and the position stay, so the next session repeats the reload.
  */
 final class PrefixReload {
+  /** Covers the sweep and the compaction that follow the deletes. */
+  private static final Duration SHORTAGE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
   private final FactdClient client;
   private final FencedWriter writer;
   private final ByteString guardValue;
@@ -26,6 +32,7 @@ final class PrefixReload {
   // By prefix, the last revision before its new rows. A record that is not newer is gone.
   private final Map<String, Long> startRevisions = new HashMap<>();
   private ChangeSet chunk = new ChangeSet();
+  private ChangeSet sentChunk = new ChangeSet();
   private boolean hasOldRecords;
 
   /**
@@ -39,18 +46,22 @@ final class PrefixReload {
     this.position = position;
   }
 
-  /** Starts to replace {@code prefixes}. For one that is included already, it starts again. */
-  void addPrefixes(List<String> prefixes) throws InterruptedException {
+  /**
+   * Starts to replace {@code prefixes}. For one that is included already, it starts again. With
+   * {@code hasShortage}, it deletes their records, since a new version enlarges a record.
+   */
+  void addPrefixes(List<String> prefixes, boolean hasShortage) throws InterruptedException {
     for (String prefix : prefixes) {
       setValue(SystemKeys.getGuardKey(prefix), guardValue);
     }
     flushChunk();
+    prefixes.forEach(prefix -> startRevisions.put(prefix, Long.MAX_VALUE));
     // A new version makes the readers STALE. Its equal value later spares their functions a run.
     for (Iterator<EvidenceRecord> records = scanPrefixes(client, prefixes); records.hasNext(); ) {
       EvidenceRecord record = records.next();
       if (findPrefix(prefixes, record.getKey()) != null) {
         hasOldRecords = true;
-        setValue(record.getKey(), record.getValue());
+        setValue(record.getKey(), hasShortage ? null : record.getValue());
       }
     }
     flushChunk();
@@ -76,18 +87,30 @@ final class PrefixReload {
   /** Deletes the rows that are gone. Call it after the last row. */
   void deleteOldRecords() throws InterruptedException {
     flushChunk();
-    Collection<String> prefixes = startRevisions.keySet();
-    if (hasOldRecords) {
-      for (Iterator<EvidenceRecord> records = scanPrefixes(client, prefixes); records.hasNext(); ) {
-        EvidenceRecord record = records.next();
-        String prefix = findPrefix(prefixes, record.getKey());
-        if (prefix != null
-            && record.getVersion() <= Objects.requireNonNull(startRevisions.get(prefix))) {
-          setValue(record.getKey(), null);
-        }
-      }
-      flushChunk();
+    deleteUnreloadedRecords();
+  }
+
+  /** No write may be running. */
+  private void deleteUnreloadedRecords() throws InterruptedException {
+    if (!hasOldRecords) {
+      return;
     }
+    Collection<String> prefixes = startRevisions.keySet();
+    ChangeSet deletes = new ChangeSet();
+    for (Iterator<EvidenceRecord> records = scanPrefixes(client, prefixes); records.hasNext(); ) {
+      EvidenceRecord record = records.next();
+      String prefix = findPrefix(prefixes, record.getKey());
+      if (prefix != null
+          && record.getVersion() <= Objects.requireNonNull(startRevisions.get(prefix))) {
+        deletes.setValue(record.getKey(), null);
+      }
+      if (deletes.isFull()) {
+        writer.startWrite(deletes, position, FencedWriter.Mode.RELOAD);
+        deletes = new ChangeSet();
+      }
+    }
+    writer.startWrite(deletes, position, FencedWriter.Mode.RELOAD);
+    writer.awaitWrite();
   }
 
   /** One write has {@code changes}, and lifts the guards. */
@@ -100,13 +123,45 @@ final class PrefixReload {
   }
 
   private void sendChunk() throws InterruptedException {
+    awaitChunk();
     writer.startWrite(chunk, position, FencedWriter.Mode.RELOAD);
+    sentChunk = chunk;
     chunk = new ChangeSet();
+  }
+
+  /**
+   * Waits for the last chunk. If the old and the new rows do not fit together, it deletes the old
+   * ones early, which costs their readers a run.
+   */
+  void awaitChunk() throws InterruptedException {
+    try {
+      writer.awaitWrite();
+    } catch (MemoryShortageException _) {
+      deleteUnreloadedRecords();
+      resendChunk();
+    }
+  }
+
+  private void resendChunk() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + SHORTAGE_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        writer.startWrite(sentChunk, position, FencedWriter.Mode.RELOAD);
+        writer.awaitWrite();
+        return;
+      } catch (MemoryShortageException e) {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          // The tables may have become smaller since.
+          throw new MemoryShortageException(e, true);
+        }
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
   }
 
   void flushChunk() throws InterruptedException {
     sendChunk();
-    writer.awaitWrite();
+    awaitChunk();
   }
 
   /** A scan visits all evidence whatever its prefix, so one serves all prefixes. */

@@ -22,10 +22,27 @@ record Schema(String definitionHash, Map<Integer, Storage> storage) {
   record Storage(String columnVersions, long fileNumber) {}
 
   static Schema describeTables(List<SourceTable> tables) {
-    Hasher hasher = Hashing.sha256().newHasher();
     Map<Integer, Storage> storage = new TreeMap<>();
     for (SourceTable table : tables) {
-      hasher.putBoolean(table.mapping().isJson()).putLong(table.keyConstraintOid());
+      for (SourceTable.Relation relation : table.relations()) {
+        storage.merge(
+            relation.oid(),
+            new Storage(relation.columnVersions(), relation.fileNumber()),
+            (first, next) ->
+                new Storage(first.columnVersions + "," + next.columnVersions, next.fileNumber));
+      }
+    }
+    return new Schema(hashDefinitions(tables, true), storage);
+  }
+
+  /** The hash of release 0.6.0 omits the constraints. */
+  static String hashDefinitions(List<SourceTable> tables, boolean includesConstraints) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (SourceTable table : tables) {
+      hasher.putBoolean(table.mapping().isJson());
+      if (includesConstraints) {
+        hasher.putLong(table.keyConstraintOid());
+      }
       table.mapping().key().literals().forEach(literal -> addText(hasher, literal));
       for (SourceTable.Column column : table.columns()) {
         addText(hasher, column.name());
@@ -34,14 +51,9 @@ record Schema(String definitionHash, Map<Integer, Storage> storage) {
       }
       for (SourceTable.Relation relation : table.relations()) {
         addText(hasher.putInt(relation.oid()), relation.membership());
-        storage.merge(
-            relation.oid(),
-            new Storage(relation.columnVersions(), relation.fileNumber()),
-            (first, next) ->
-                new Storage(first.columnVersions + "," + next.columnVersions, next.fileNumber));
       }
     }
-    return new Schema(hasher.hash().toString(), storage);
+    return hasher.hash().toString();
   }
 
   /**

@@ -41,7 +41,11 @@ final class SnapshotLoader {
 
   /** {@code timeout} limits each wait for PostgreSQL. */
   void loadSnapshot(
-      ReplicationSlot slot, String timeline, List<SourceTable> tables, Duration timeout)
+      ReplicationSlot slot,
+      String timeline,
+      List<SourceTable> tables,
+      boolean hasShortage,
+      Duration timeout)
       throws SQLException, IOException, InterruptedException {
     // The evidence is known to be outdated, and PostgreSQL may delay the new slot for any time.
     PrefixReload reload =
@@ -49,7 +53,7 @@ final class SnapshotLoader {
     reload.setValue(
         SystemKeys.getSourceLsnKey(config.name), FencedWriter.encodeLsn(Position.NONE.lsn()));
     Heartbeat.addDeletes(reload.getChunk(), config.name);
-    reload.addPrefixes(config.listPrefixes());
+    reload.addPrefixes(config.listPrefixes(), hasShortage);
     LOGGER.info("Creating slot {}, which waits for all open write transactions", config.slot);
     long startNanos = System.nanoTime();
     ReplicationSlotInfo created = slot.recreateSlot(timeout);

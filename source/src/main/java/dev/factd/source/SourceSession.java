@@ -41,7 +41,11 @@ final class SourceSession {
   }
 
   /** Takes a snapshot if {@code snapshotCause} is given, or if the stream would have a gap. */
-  void ensureSnapshot(List<SourceTable> tables, @Nullable String snapshotCause, Duration timeout)
+  void ensureSnapshot(
+      List<SourceTable> tables,
+      @Nullable String snapshotCause,
+      boolean hasShortage,
+      Duration timeout)
       throws SQLException, IOException, InterruptedException {
     String timeline = slot.readTimeline();
     String cause = findGap(timeline, Schema.describeTables(tables));
@@ -49,7 +53,7 @@ final class SourceSession {
     if (snapshotCause != null || cause != null) {
       LOGGER.warn("Taking a snapshot: {}", snapshotCause != null ? snapshotCause : cause);
       new SnapshotLoader(client, config, writer, catalog, heartbeat)
-          .loadSnapshot(slot, timeline, tables, timeout);
+          .loadSnapshot(slot, timeline, tables, hasShortage, timeout);
     }
   }
 

@@ -75,17 +75,22 @@ final class TransactionBatcher {
         return change.hasPut() ? change.getPut().getValue() : null;
       }
     }
+    if (reload != null) {
+      reload.awaitChunk();
+    }
     return writer.readValue(key);
   }
 
   void truncatePrefixes(List<String> prefixes) throws InterruptedException {
     if (reload == null) {
       sendPending(FencedWriter.Mode.IMMEDIATE);
+      // The reload repeats only its own writes after a refusal.
+      writer.awaitWrite();
       reload =
           new PrefixReload(client, writer, "a TRUNCATE in source " + config.name, pendingPosition);
     }
     prefixes.forEach(transaction::removePrefix);
-    reload.addPrefixes(prefixes);
+    reload.addPrefixes(prefixes, false);
   }
 
   void commitTransaction(Position position, long endLsn) throws InterruptedException {

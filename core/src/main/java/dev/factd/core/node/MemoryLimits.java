@@ -186,7 +186,7 @@ final class MemoryLimits {
         refusal.reason()
             + (refusal.isTemporary()
                 ? " for the data that is being added"
-                : "; delete data, add nodes or raise that limit before adding data");
+                : "; " + Limits.SHORTAGE_REMEDY);
     if (!refusal.isTemporary()) {
       onShortage.accept(message);
     }
