@@ -6,10 +6,10 @@
 
 **Cause.** A shard's capture is its snapshot, which has the totals of a rollout from feature level 1 on. The format version of a backup did not rise.
 
-**Fix.** A capture omits the totals.
+**Fix.** A capture omits the totals. The rollout's row keeps their sum, and counts each shard from 0 again after a restore. The first fix lacked that, so a restored rollout missed moves.
 
 **Rejected.** A higher format version. The message would be right, but the old job would still make no backup.
 
-**Cost.** After a restore, a rollout's counts of changed and unchanged values start at 0.
+**Cost.** A restored rollout's counts lack the moves that its row had not yet summed, about those of the last second.
 
-**Test.** `BackupFormatTest`.
+**Tests.** `BackupFormatTest` and `RolloutCountsTest`.

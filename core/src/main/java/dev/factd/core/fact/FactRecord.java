@@ -40,6 +40,20 @@ public final class FactRecord extends RecordView {
     return new FactRecord(getHash(), withdrawn, dictionary);
   }
 
+  /** Returns the version at which a withdrawn fact lost its value. A recovery does not raise it. */
+  public long getFirstWithdrawalVersion() {
+    long firstVersion = getAnnotations().getFirstWithdrawalVersion();
+    return firstVersion != 0 ? firstVersion : getVersion();
+  }
+
+  /** Makes {@link #getFirstWithdrawalVersion} outlast further withdrawals. */
+  public FactRecord withFirstWithdrawalVersion() {
+    return withAnnotations(
+        getAnnotations().toBuilder()
+            .setFirstWithdrawalVersion(getFirstWithdrawalVersion())
+            .build());
+  }
+
   /** Records that the fact's withdrawal is not the result of a run that read other keys. */
   FactRecord withoutFailedRun() {
     return withAnnotations(

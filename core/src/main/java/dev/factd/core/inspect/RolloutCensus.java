@@ -165,7 +165,10 @@ final class RolloutCensus {
         isMoved = bucket < deployment.getMovedBucketCount();
         lacksFirstValue = isMoved && record.getValidatedRevision() < deployment.getRevision(bucket);
       }
-      if (record.isWithdrawn() && record.getVersion() > acceptedVersion) {
+      // After a recovery or restore, each failure is withdrawn again, also one without a commit.
+      if (record.isCommitted()
+          && record.isWithdrawn()
+          && record.getFirstWithdrawalVersion() > acceptedVersion) {
         if (!tryCountFailure(record, isMoved)) {
           return false;
         }

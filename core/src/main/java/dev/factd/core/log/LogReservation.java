@@ -23,6 +23,8 @@ public final class LogReservation {
     ROOT_ROW
   }
 
+  private static final int FIRST_WITHDRAWAL_FEATURE_LEVEL = 1;
+
   private final LeaderLog log;
   private final long term;
   private final FactStore store;
@@ -85,10 +87,13 @@ public final class LogReservation {
    *
    * @param revision the present revision of the evidence table
    */
-  public boolean withdrawFact(long hash, long revision) {
+  public boolean withdrawFact(long hash, long revision, int featureLevel) {
     FactRecord record = pendingWrites.getLatest(hash);
     if (record == null || !mayBeCached(record) || store.isCurrent(record)) {
       return false;
+    }
+    if (record.isWithdrawn() && featureLevel >= FIRST_WITHDRAWAL_FEATURE_LEVEL) {
+      record = record.withFirstWithdrawalVersion();
     }
     FactRecord withdrawn = record.withWithdrawal(notices.getNextVersion());
     writeRecord(withdrawn, true);

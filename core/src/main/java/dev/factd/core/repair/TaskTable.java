@@ -557,7 +557,7 @@ final class TaskTable {
     // A failure that a task inherits waits for capacity in InputWaits.
     if (term.log()
         .reserveWithin(LogReservation.OtherLimit.LEASE)
-        .withdrawFact(task.hash, revision)) {
+        .withdrawFact(task.hash, revision, host.getFeatureLevel())) {
       task.record = null;
     }
   }

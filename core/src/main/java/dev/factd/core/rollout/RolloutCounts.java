@@ -17,8 +17,13 @@ final class RolloutCounts {
 
   private RolloutCounts() {}
 
-  /** Updates the counts and samples of {@code rollout}, and returns the sum of {@code shards}. */
-  static RolloutProgress addReports(RolloutRow.Builder rollout, List<RolloutProgress> shards) {
+  /**
+   * Updates the counts and samples of {@code rollout}, and returns the sum of {@code shards}.
+   *
+   * @param restoreRevision that of the layout; a backup lacks the shards' logged counts
+   */
+  static RolloutProgress addReports(
+      RolloutRow.Builder rollout, List<RolloutProgress> shards, long restoreRevision) {
     RolloutProgress.Builder sum = RolloutProgress.newBuilder();
     if (shards.stream().allMatch(RolloutProgress::hasEffects)) {
       shards.stream()
@@ -29,7 +34,11 @@ final class RolloutCounts {
     }
     for (int shard = 0; shard < shards.size(); shard++) {
       RolloutProgress part = shards.get(shard);
-      addMoves(rollout, shard, part.getMoves());
+      MoveCounts moves = part.getMoves();
+      addMoves(
+          rollout,
+          shard,
+          moves.getTerm() != 0 ? moves : moves.toBuilder().setTerm(restoreRevision).build());
       part.getSamplesList().forEach(sample -> addSample(rollout.getStatusBuilder(), sample));
       sum.setIsSearching(sum.getIsSearching() || part.getIsSearching())
           .setLacksWorker(sum.getLacksWorker() || part.getLacksWorker())

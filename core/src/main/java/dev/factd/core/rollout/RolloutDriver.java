@@ -130,7 +130,10 @@ public final class RolloutDriver {
     boolean isRunning = stored.getStatus().getState() == RolloutState.ROLLOUT_STATE_RUNNING;
     if (replies != null) {
       RolloutProgress progress =
-          RolloutCounts.addReports(next, replies.stream().map(ShardReply::getRollout).toList());
+          RolloutCounts.addReports(
+              next,
+              replies.stream().map(ShardReply::getRollout).toList(),
+              root.getLayout().getRestoreRevision());
       if (run.requestsEffects && !progress.hasEffects()) {
         progress = progress.toBuilder().setIsSearching(true).build();
       }

@@ -32,6 +32,7 @@ import dev.factd.protocol.WriteOutcome;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -192,6 +193,43 @@ class RolloutCompletionTest {
 
       assertThat(waitForState(context, ROLLOUT_STATE_PAUSED).getDetail()).startsWith("5 ");
     }
+  }
+
+  /** It does not close the cluster, whose oracle knows no recovery. */
+  @Test
+  void recoveryKeepsOldFailuresAcceptedAndNewOnesNot() {
+    TestCluster context = startWithValidQuotes();
+    context.putEvidence("switch", 1);
+    Program failing = createProgram(FUNCTION, new Program.FailIf(Key.ofEvidence("switch"), 2));
+    List<String> oldKeys = IntStream.range(0, 8).mapToObj(index -> "old" + index).toList();
+    oldKeys.forEach(key -> context.defineFact(key, failing));
+    oldKeys.forEach(context::waitUntilValid);
+    context.putEvidence("switch", 2);
+    oldKeys.forEach(key -> context.defineFact(key + "/uncommitted", failing));
+    context.runFor(3_000);
+    startWorker(context, 2);
+    startRollout(context, 2, 50);
+    waitForState(context, ROLLOUT_STATE_AT_TARGET);
+
+    recoverAllNodes(context);
+    startRollout(context, 2, 70);
+    waitForState(context, ROLLOUT_STATE_AT_TARGET);
+
+    context.putEvidence("switch", 1);
+    oldKeys.forEach(context::waitUntilValid);
+    context.putEvidence("switch", 2);
+    context.runFor(3_000);
+    recoverAllNodes(context);
+    startRollout(context, 2, 100);
+    waitForState(context, ROLLOUT_STATE_PAUSED);
+  }
+
+  private static void recoverAllNodes(TestCluster context) {
+    List<Integer> nodeIds = List.of(0, 1, 2);
+    nodeIds.forEach(context.cluster::crashNode);
+    nodeIds.forEach(id -> context.cluster.startWithRecoveryFlag(id, Set.copyOf(nodeIds)));
+    nodeIds.forEach(context::waitUntilReady);
+    context.runFor(10_000);
   }
 
   @Test
