@@ -18,3 +18,5 @@ A second tree of deadlines takes up to 6% of the deadline table. A record still 
 An age that counts from the commit can be too low by as much.
 
 **Test.** `OverdueRecordTest`.
+
+**A gap in the first fix.** The same tester found that `PlainPuts`, the fast path of small puts, kept the entry's time. It now leaves an overdue row to the general path. `PlainPutsTest` compares both paths with short times to live, at both feature levels.

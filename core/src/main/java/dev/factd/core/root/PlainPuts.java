@@ -211,6 +211,7 @@ final class PlainPuts {
     if (previousLength > 0) {
       if (previousLength > previousBytes.length
           || !previousRow.wrapRow(previousBytes, previousLength)
+          || (previousRow.getDeadlineMillis() != 0 && previousRow.getDeadlineMillis() < clockMillis)
           || !previousRow.hasKey(changeBytes, keyOffsets[index], keyLengths[index])
           || previousRow.hasValue(changeBytes, valueOffsets[index], valueLengths[index])) {
         return false;

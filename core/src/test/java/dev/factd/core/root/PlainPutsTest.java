@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.factd.core.table.KeyHash;
+import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RootEntry;
 import dev.factd.protocol.Change;
@@ -29,6 +30,8 @@ class PlainPutsTest {
     Random random = new Random(seed);
     RootState expected = new RootState(new EvidenceTable());
     RootState actual = new RootState(new EvidenceTable());
+    expected.layout = ClusterLayout.newBuilder().setFeatureLevel((int) (seed & 1)).build();
+    actual.layout = expected.layout;
     int keyCount = 2 << random.nextInt(9);
     List<WriteRequest> requests = new ArrayList<>();
     long wallClockMillis = 1_700_000_000_000L;
@@ -166,7 +169,8 @@ class PlainPutsTest {
     }
     return random.nextInt(15) == 0
         ? change.setDeleteEvidence(key)
-        : change.setPut(put.setTtlMs(random.nextInt(5) == 0 ? random.nextInt() : 0));
+        : change.setPut(
+            put.setTtlMs(random.nextInt(5) == 0 ? random.nextInt() >>> random.nextInt(32) : 0));
   }
 
   private static void assertEqualTables(EvidenceTable actual, EvidenceTable expected) {
