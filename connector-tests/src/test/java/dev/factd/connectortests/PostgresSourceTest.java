@@ -422,6 +422,8 @@ class PostgresSourceTest extends SourceFixture {
     try (Connection connection = postgres.connect();
         Statement statement = connection.createStatement()) {
       statement.execute("BEGIN; ALTER TABLE " + name + " DROP amount, ADD amount int DEFAULT 7");
+      // The source has read the columns when it first needs this catalog.
+      statement.execute("LOCK TABLE pg_depend");
       try (var _ = launchSource(AMOUNT_TABLE)) {
         waitUntilAsserted(
             () ->

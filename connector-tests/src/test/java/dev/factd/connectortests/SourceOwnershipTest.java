@@ -14,6 +14,7 @@ import dev.factd.protocol.SourceKeys;
 import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteRequest;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,31 @@ class SourceOwnershipTest extends SourceFixture {
     client.put(name + "/1", copyFromUtf8("1"));
     assertThat(client.scanEvidence(SourceKeys.getOwnerKey(name + "/"))).isExhausted();
     assertThat(client.scanEvidence(SystemKeys.SOURCE_PREFIX + name + "/")).isExhausted();
+  }
+
+  @Test
+  void guardOfAnotherClientOutlastsATruncateAndAFailedSnapshot() throws Exception {
+    executeSql("CREATE TABLE @ (id int PRIMARY KEY, amount text)");
+    String guardKey = SystemKeys.getGuardKey(name + "/");
+    try (var _ = startSource(AMOUNT_TABLE)) {
+      client.put(guardKey, copyFromUtf8("the load"), Duration.ofHours(1));
+
+      executeAndWait("BEGIN; TRUNCATE @; INSERT INTO @ VALUES (1, '1'); TRUNCATE @; COMMIT");
+
+      assertThat(client.get(guardKey).getValue().toStringUtf8()).isEqualTo("the load");
+    }
+    executeSql("INSERT INTO @ VALUES (1, repeat('9', 2000000))");
+    launchSource(AMOUNT_TABLE, "--snapshot").waitForExit(ExitStatus.FAILURE);
+    assertIsRefused(() -> client.delete(guardKey));
+    executeSql("DELETE FROM @");
+
+    try (var _ = startSource(AMOUNT_TABLE)) {
+      assertThat(client.get(guardKey).getValue().toStringUtf8()).isEqualTo("the load");
+      assertThat(client.get(guardKey).getTtlRemainingMs()).isBetween(3_000_000, 3_600_000);
+      client.delete(guardKey);
+      executeAndWait("TRUNCATE @");
+      assertThat(readVersion(guardKey)).isZero();
+    }
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The source's PostgreSQL is restored, promoted, slow or silent. */
 class SourceRecoveryTest extends SourceFixture {
@@ -222,11 +223,13 @@ class SourceRecoveryTest extends SourceFixture {
     }
   }
 
-  @Test
-  void serverThatCouldTakeTheSourceForItsSynchronousStandbyIsRefused() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"*", "ANY 1 (*)", "ANY 1 (standby, \"FACTD SOURCE @\")"})
+  void serverThatCouldTakeTheSourceForItsSynchronousStandbyIsRefused(String names)
+      throws Exception {
     createAmounts(1);
     Connector source = startSource(AMOUNT_TABLE);
-    setStandbyNames("*");
+    setStandbyNames(names);
     try {
       assertThat(source.waitForExit(ExitStatus.FAILURE)).contains("synchronous_standby_names");
       assertThat(launchSource(AMOUNT_TABLE).waitForExit(ExitStatus.FAILURE))
@@ -288,6 +291,32 @@ class SourceRecoveryTest extends SourceFixture {
     List<String> arguments = createArguments("", AMOUNT_TABLE);
     replaceInConfig("/postgres\\?", "/postgres?" + urlParameter + "&");
     return new Connector(arguments);
+  }
+
+  @Test
+  void lockOnOneTableDelaysNeitherDdlOfAnotherNorARestart() throws Exception {
+    createAmounts(1);
+    executeSql(
+        """
+        CREATE TABLE @_locked (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id);
+        CREATE TABLE @_part PARTITION OF @_locked DEFAULT
+        """);
+    String tables = AMOUNT_TABLE + "," + AMOUNT_TABLE.replace("@", "@_locked");
+    try (Connection connection = postgres.connect();
+        Statement statement = connection.createStatement()) {
+      try (var _ = startSource(tables)) {
+        statement.execute("BEGIN; TRUNCATE " + name + "_locked");
+
+        executeSql("ALTER TABLE @ ADD COLUMN extra text; UPDATE @ SET amount = 1");
+
+        waitUntilAsserted(() -> assertEvidence(AMOUNT_QUERY));
+      }
+      try (var _ = launchSource(tables)) {
+        executeSql("UPDATE @ SET amount = 2");
+
+        waitUntilAsserted(() -> assertEvidence(AMOUNT_QUERY));
+      }
+    }
   }
 
   private void setStandbyNames(String names) throws SQLException {

@@ -32,6 +32,11 @@ public final class SourceKeys {
     return SystemKeys.SOURCE_PREFIX + source + "/barrier";
   }
 
+  /** It has another client's guard of {@code prefix} while the source's own replaces that. */
+  public static String getSavedGuardKey(String source, String prefix) {
+    return SystemKeys.SOURCE_PREFIX + source + "/guard/" + prefix + "/saved";
+  }
+
   /** A renewal of the source's heartbeat is conditional on this record, which expires sooner. */
   public static String getSourceLeaseKey(String source) {
     return SystemKeys.SOURCE_PREFIX + source + "/lease";

@@ -2,6 +2,7 @@ package dev.factd.source;
 
 import static dev.factd.source.SourceException.require;
 
+import com.google.common.base.Ascii;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,10 +47,9 @@ final class Catalog {
   // last leaves no trace but a new file, and is impossible only if the publication names the table.
   private static final String RELATION_QUERY =
       """
-      WITH input AS (
+      WITH RECURSIVE input AS (
         SELECT ?::regclass AS root, ?::name[] AS keys, ?::name[] AS columns, ?::name AS publication),
-      published AS MATERIALIZED (
-        SELECT t.* FROM pg_publication_tables t, input WHERE t.pubname = input.publication)
+      %s
       SELECT c.oid::int4, c.oid::regclass::text, c.relkind = 'r' AND c.relpersistence = 'p',
         c.relreplident = 'f' OR EXISTS (
           SELECT FROM pg_index i
@@ -58,7 +58,7 @@ final class Catalog {
             AND input.keys <@ ARRAY(
               SELECT a.attname FROM pg_attribute a
               WHERE a.attrelid = c.oid AND a.attnum = ANY (i.indkey[0:i.indnkeyatts - 1]))),
-        t.pubname IS NOT NULL,
+        t.oid IS NOT NULL,
         t.rowfilter IS NULL AND input.columns <@ t.attnames
           AND p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate,
         concat_ws(' ', p.oid, p.xmin,
@@ -76,26 +76,18 @@ final class Catalog {
         (SELECT string_agg(a.xmin::text, ',' ORDER BY a.attnum) FROM pg_attribute a
          WHERE a.attrelid = c.oid AND a.attname = ANY (input.columns)),
         c.relfilenode::int8,
-        ARRAY(SELECT array_position(
-          -- Version 15 lists generated columns, but does not send them.
-          ARRAY(SELECT a.attname FROM pg_attribute a
-                WHERE a.attrelid = c.oid AND a.attname = ANY (t.attnames)
-                  AND (a.attgenerated = '' OR current_setting('server_version_num')::int >= 180000)
-                ORDER BY a.attnum),
-          name) - 1 FROM unnest(input.columns) name)
+        ARRAY(SELECT array_position(t.attnames, name) - 1 FROM unnest(input.columns) name)
       FROM input
-        JOIN pg_class c ON c.oid = ANY (
-          ARRAY(SELECT relid::oid FROM pg_partition_tree(input.root)) || input.root::oid)
-        JOIN pg_namespace n ON n.oid = c.relnamespace
+        JOIN pg_class c ON c.oid = ANY (ARRAY(SELECT oid FROM tree))
         CROSS JOIN LATERAL (
           SELECT ARRAY(SELECT relid::oid FROM pg_partition_ancestors(c.oid)) || c.oid) ancestors(lineage)
         LEFT JOIN pg_publication p ON p.pubname = input.publication
-        LEFT JOIN published t ON t.schemaname = n.nspname AND t.tablename = c.relname
+        LEFT JOIN published t ON t.oid = c.oid
       WHERE c.relkind <> 'p'
       ORDER BY c.oid
-      """;
+      """
+          .formatted(PublishedRelations.EXPRESSION);
 
-  // Unlike pg_partition_tree and pg_publication_tables, it waits for no lock on a mapped table.
   private static final String VERSION_QUERY =
       """
       WITH RECURSIVE tree(oid) AS (
@@ -175,13 +167,15 @@ final class Catalog {
         database.queryRows("SHOW synchronous_standby_names", row -> row.getString(1)).getFirst());
   }
 
-  /** The source confirms a commit only after it is visible, so no commit may wait for it. */
+  /**
+   * PostgreSQL would count the source's confirmations as a standby's, also in a quorum, and would
+   * acknowledge commits that no standby has.
+   */
   static void checkStandbyNames(String standbys) {
     require(
-        !(standbys.contains("*") || standbys.contains("factd source"))
-            || standbys.matches("(?i)\\s*ANY\\s.*"),
-        "synchronous_standby_names is '%s', so commits could wait for the source in place of a"
-            + " standby. Name the standbys, or use ANY",
+        !standbys.contains("*") && !Ascii.toLowerCase(standbys).contains("factd source"),
+        "synchronous_standby_names is '%s', so PostgreSQL could count the source as a"
+            + " standby. Name the standbys",
         standbys);
   }
 

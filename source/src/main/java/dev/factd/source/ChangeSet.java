@@ -2,10 +2,13 @@ package dev.factd.source;
 
 import com.google.protobuf.ByteString;
 import dev.factd.protocol.Change;
+import dev.factd.protocol.Condition;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Put;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ final class ChangeSet {
   private static final int CHANGE_OVERHEAD_BYTES = 4;
 
   private final Map<String, Change> changes = new LinkedHashMap<>();
+  private final List<Condition> conditions = new ArrayList<>(0);
   private long byteCount;
 
   /** A {@code value} of null deletes the record. */
@@ -36,7 +40,17 @@ final class ChangeSet {
     byteCount += countBytes(change) - countBytes(changes.put(key, change));
   }
 
+  /** The write fails unless the record has {@code version}. */
+  void requireVersion(String key, long version) {
+    conditions.add(Condition.newBuilder().setKey(key).setVersion(version).build());
+  }
+
+  List<Condition> getConditions() {
+    return conditions;
+  }
+
   void addAll(ChangeSet later) {
+    conditions.addAll(later.conditions);
     later.changes.forEach(this::addChange);
   }
 

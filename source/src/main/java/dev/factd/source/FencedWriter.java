@@ -230,12 +230,14 @@ final class FencedWriter {
   private WriteRequest.Builder createRequest(ChangeSet changes, long expectedStateVersion) {
     return WriteRequest.newBuilder()
         .addAllChanges(changes.getChanges())
+        .addAllConditions(changes.getConditions())
         .addConditions(Condition.newBuilder().setKey(stateKey).setVersion(expectedStateVersion));
   }
 
   private static long getRevision(WriteResponse response) {
     if (response.getOutcome() != WriteOutcome.WRITE_OUTCOME_APPLIED) {
-      throw new RestartException("another instance or a recovery has changed the position", false);
+      throw new RestartException(
+          "another instance or a recovery has changed the position, or a client a guard", false);
     }
     return Revisions.getEntryRevision(response);
   }

@@ -4,7 +4,6 @@ import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import dev.factd.client.FactdClient;
 import dev.factd.protocol.EvidenceRecord;
-import dev.factd.protocol.SystemKeys;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,7 +26,7 @@ final class PrefixReload {
 
   private final FactdClient client;
   private final FencedWriter writer;
-  private final ByteString guardValue;
+  private final ReloadGuards guards;
   private final Position position;
   // By prefix, the last revision before its new rows. A record that is not newer is gone.
   private final Map<String, Long> startRevisions = new HashMap<>();
@@ -35,14 +34,11 @@ final class PrefixReload {
   private ChangeSet sentChunk = new ChangeSet();
   private boolean hasOldRecords;
 
-  /**
-   * {@code position} is the source's until the reload has finished. {@code description} must end
-   * with "source NAME", by which the nodes recognize the source's guards.
-   */
-  PrefixReload(FactdClient client, FencedWriter writer, String description, Position position) {
+  /** {@code position} is the source's until the reload has finished. */
+  PrefixReload(FactdClient client, FencedWriter writer, ReloadGuards guards, Position position) {
     this.client = client;
     this.writer = writer;
-    this.guardValue = ByteString.copyFromUtf8(description);
+    this.guards = guards;
     this.position = position;
   }
 
@@ -51,9 +47,7 @@ final class PrefixReload {
    * {@code hasShortage}, it deletes their records, since a new version enlarges a record.
    */
   void addPrefixes(List<String> prefixes, boolean hasShortage) throws InterruptedException {
-    for (String prefix : prefixes) {
-      setValue(SystemKeys.getGuardKey(prefix), guardValue);
-    }
+    prefixes.forEach(prefix -> guards.setGuard(chunk, prefix));
     flushChunk();
     prefixes.forEach(prefix -> startRevisions.put(prefix, Long.MAX_VALUE));
     // A new version makes the readers STALE. Its equal value later spares their functions a run.
@@ -115,9 +109,7 @@ final class PrefixReload {
 
   /** One write has {@code changes}, and lifts the guards. */
   void finishReload(ChangeSet changes, Position endPosition) throws InterruptedException {
-    startRevisions
-        .keySet()
-        .forEach(prefix -> changes.setValue(SystemKeys.getGuardKey(prefix), null));
+    startRevisions.keySet().forEach(prefix -> guards.liftGuard(changes, prefix));
     writer.startWrite(changes, endPosition, FencedWriter.Mode.IMMEDIATE);
     writer.awaitWrite();
   }

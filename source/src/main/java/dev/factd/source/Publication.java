@@ -20,9 +20,8 @@ final class Publication {
   // Before it is published, a table is judged by the options that addTables() would give it.
   private static final String IDENTITY_QUERY =
       """
-      WITH input AS (SELECT to_regclass(?) AS root, ?::name AS publication),
-      published AS MATERIALIZED (
-        SELECT t.* FROM pg_publication_tables t, input WHERE t.pubname = input.publication)
+      WITH RECURSIVE input AS (SELECT to_regclass(?) AS root, ?::name AS publication),
+      %s
       SELECT c.oid::regclass::text, c.relreplident = 'f' OR i.indrelid IS NOT NULL,
         (SELECT min(a.attname::text) FROM pg_attribute a
          WHERE a.attrelid = c.oid AND a.attgenerated <> '' AND NOT a.attisdropped
@@ -32,15 +31,14 @@ final class Publication {
         (SELECT prrelid::regclass::text FROM pg_publication_rel
          WHERE prpubid = p.oid AND prrelid = input.root)
       FROM input
-        JOIN pg_class c ON c.oid = ANY (
-          ARRAY(SELECT relid::oid FROM pg_partition_tree(input.root)) || input.root::oid)
-        JOIN pg_namespace n ON n.oid = c.relnamespace
+        JOIN pg_class c ON c.oid = ANY (ARRAY(SELECT oid FROM tree))
         LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate
           AND CASE c.relreplident WHEN 'd' THEN i.indisprimary WHEN 'i' THEN i.indisreplident END
         LEFT JOIN pg_publication p ON p.pubname = input.publication
-        LEFT JOIN published t ON t.schemaname = n.nspname AND t.tablename = c.relname
+        LEFT JOIN published t ON t.oid = c.oid
       WHERE c.relkind = 'r'
-      """;
+      """
+          .formatted(PublishedRelations.EXPRESSION);
 
   /**
    * The replica identity of a table that stores rows.

@@ -49,7 +49,8 @@ final class SnapshotLoader {
       throws SQLException, IOException, InterruptedException {
     // The evidence is known to be outdated, and PostgreSQL may delay the new slot for any time.
     PrefixReload reload =
-        new PrefixReload(client, writer, "a snapshot of source " + config.name, Position.NONE);
+        new PrefixReload(
+            client, writer, ReloadGuards.createForSnapshot(client, config.name), Position.NONE);
     reload.setValue(
         SystemKeys.getSourceLsnKey(config.name), FencedWriter.encodeLsn(Position.NONE.lsn()));
     Heartbeat.addDeletes(reload.getChunk(), config.name);

@@ -87,7 +87,8 @@ final class TransactionBatcher {
       // The reload repeats only its own writes after a refusal.
       writer.awaitWrite();
       reload =
-          new PrefixReload(client, writer, "a TRUNCATE in source " + config.name, pendingPosition);
+          new PrefixReload(
+              client, writer, ReloadGuards.createForTruncate(client, config.name), pendingPosition);
     }
     prefixes.forEach(transaction::removePrefix);
     reload.addPrefixes(prefixes, false);

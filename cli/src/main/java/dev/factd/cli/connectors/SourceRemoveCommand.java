@@ -38,6 +38,7 @@ final class SourceRemoveCommand extends ClientCommand {
             .addConditions(Condition.newBuilder().setKey(stateKey).setVersion(stateVersion));
     for (String prefix : PrefixClaims.readPrefixes(client, source)) {
       request.addChanges(Change.newBuilder().setDeleteEvidence(SourceKeys.getOwnerKey(prefix)));
+      request.addChangesBuilder().setDeleteEvidence(SourceKeys.getSavedGuardKey(source, prefix));
     }
     for (String key :
         List.of(
