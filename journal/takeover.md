@@ -41,9 +41,9 @@ Only the last was built. The others were rejected by argument.
 
 | Configuration | Result | States |
 | --- | --- | --- |
-| 4 entries, 1 restart, 1 grant | Pass | 10,605,444 |
-| 5 entries, no restart, 3 grants | Pass | 4,561,580 |
-| Without any one of seven rules | A violation each | |
+| 4 entries, 1 restart, 2 grants | Pass | 39,475,936 |
+| 5 entries, no restart, 3 grants | Pass | 5,639,077 |
+| Without any one of eight rules | A violation each | |
 
 My first design kept the failed voter as a learner, and the model refuted it. The learner got the new configuration before the partner did.
 The survivor then restarted on an old disk, learned that configuration from the learner, and so asked only the partner, which lacked committed

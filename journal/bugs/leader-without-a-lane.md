@@ -6,7 +6,7 @@
 A shard leader that had lost its barrier lane repaired nothing.
 
 **Cause.** Heartbeats use the control lane, so nobody campaigned. The leader counted entries as lost only after a rejected probe, and probes use the bulk lane too.
-A link with one disconnected lane was not relayed either, because the messages on the other lanes counted as answers.
+A link with one disconnected lane was relayed only after a pause on the other lanes, whose messages counted as answers.
 
 **Fix.**
 

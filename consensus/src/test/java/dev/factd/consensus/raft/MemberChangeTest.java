@@ -109,6 +109,21 @@ class MemberChangeTest {
     assertThat(group.getCore(2).getMembership().members()).isEqualTo(group.initialMembers);
   }
 
+  @Test
+  void changeIsNotWithdrawnAgainBecauseAllSyncsAreSlow() {
+    group.replicas.forEach(replica -> replica.isDiskPaused = true);
+
+    for (int syncCount = 0; syncCount < 8; syncCount++) {
+      group.getCore(0).changeMembers(FIRST_TWO);
+      group.runFor(12_000);
+      group.replicas.forEach(replica -> replica.disk.completeWrites(Integer.MAX_VALUE));
+      group.runUntilIdle();
+    }
+
+    assertThat(group.getCore(0).getMembership(group.getCore(0).getCommitIndex()))
+        .isEqualTo(new Membership(FIRST_TWO, List.of()));
+  }
+
   /** The earlier leader may have committed the joint entry, and appended the final one. */
   @Test
   void inheritedChangeIsNotWithdrawn() {
