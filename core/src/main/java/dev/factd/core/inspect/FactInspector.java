@@ -85,7 +85,7 @@ public final class FactInspector {
     this.budgets = budgets;
     this.poll = new CoalescedTask(loop, this::resumeScans);
     this.lister = new FactLister(evidence, store, log, repairs);
-    this.writes = new FollowedWrites(loop, evidence, store, log, repairs);
+    this.writes = new FollowedWrites(loop, evidence, store, log, repairs, budgets);
   }
 
   public void receiveRequest(

@@ -1,5 +1,6 @@
 package dev.factd.core.inspect;
 
+import dev.factd.core.memory.HeapBudgets;
 import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -25,11 +26,20 @@ final class FollowedWrites {
   // A single write may have more.
   static final int MAX_TOTAL_CANDIDATE_COUNT = 1 << 17;
 
+  // A write with at most this many keys causes no check of their total.
+  private static final int EXEMPT_KEY_COUNT = 16;
+  // The query, the set and the lists of one key.
+  private static final int BYTES_PER_KEY = 48;
+  // A wait polls about 20 times as often.
+  private static final Duration MIN_IDLE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final HeapBudgets budgets;
   private final LoadingCache<ProgressQuery, WriteProgress> writes;
   private final CoalescedTask expiry;
 
   FollowedWrites(
-      TermLoop loop, EvidenceTable evidence, FactStore store, LeaderLog log, RepairView repairs) {
+      TermLoop loop, EvidenceTable evidence, FactStore store, LeaderLog log, RepairView repairs, HeapBudgets budgets) {
+    this.budgets = budgets;
     StepQueue steps = new StepQueue(loop);
     writes =
         CacheBuilder.newBuilder()
@@ -58,7 +68,18 @@ final class FollowedWrites {
       write.startWait();
     }
     write.readProgress(callback);
+    if (startsWait && query.getKeyHashesCount() > EXEMPT_KEY_COUNT) {
+      dropIdleWritesIfFull();
+    }
     expireWrites();
+  }
+
+  private void dropIdleWritesIfFull() {
+    long keyCount =
+        writes.asMap().keySet().stream().mapToLong(ProgressQuery::getKeyHashesCount).sum();
+    if (keyCount * BYTES_PER_KEY > budgets.getMaxCacheBytes()) {
+      writes.asMap().values().removeIf(write -> write.isIdleFor(MIN_IDLE_TIMEOUT));
+    }
   }
 
   /** Idle writes lose their candidates first. Only running passes can refuse {@code requester}. */

@@ -1,5 +1,6 @@
 package dev.factd.core.inspect;
 
+import java.time.Duration;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.log.LeaderLog;
@@ -92,6 +93,8 @@ final class WriteProgress {
   // Not empty while a step is queued.
   private final List<Consumer<ShardProgress>> callbacks = new ArrayList<>();
   private @Nullable RepairProgress progress;
+  // The last call of readProgress, or the last reply after a pass.
+  private long lastUseNanos;
   private long passEndNanos;
   private long changedNanos;
   // See ShardProgress.
@@ -138,6 +141,10 @@ final class WriteProgress {
 
   boolean isRunning() {
     return !callbacks.isEmpty();
+  }
+
+  boolean isIdleFor(Duration duration) {
+    return !isRunning() && loop.getNanoTime() - lastUseNanos >= duration.toNanos();
   }
 
   /** A running scan counts as the whole budget, so that a shard runs one at a time. */
@@ -189,6 +196,7 @@ final class WriteProgress {
 
   /** {@code callback} does not run if the term ends first. */
   void readProgress(Consumer<ShardProgress> callback) {
+    lastUseNanos = loop.getNanoTime();
     if (!callbacks.isEmpty()) {
       callbacks.add(callback);
     } else if (!repairs.hasProcessedRevision(revision)) {
@@ -370,6 +378,7 @@ final class WriteProgress {
   private void runCallbacks(ShardProgress reply) {
     List<Consumer<ShardProgress>> waiting = List.copyOf(callbacks);
     callbacks.clear();
+    lastUseNanos = loop.getNanoTime();
     waiting.forEach(callback -> callback.accept(reply));
   }
 

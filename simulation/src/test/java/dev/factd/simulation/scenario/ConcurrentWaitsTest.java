@@ -1,5 +1,11 @@
 package dev.factd.simulation.scenario;
 
+import dev.factd.protocol.KeyKind;
+import dev.factd.protocol.Limits;
+import java.util.regex.Pattern;
+import javax.management.ObjectName;
+import javax.management.JMException;
+import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.Cancellation;
@@ -43,6 +49,44 @@ class ConcurrentWaitsTest {
       context.runFor(10_000);
       assertThat(waitForAll(context, revisions, 5_000)).allMatch(RepairProgress::getIsDone);
     }
+  }
+
+  /** Each of these waits takes about 750 KB in the shard. */
+  @Test
+  void shardForgetsTheKeysOfFinishedWaitsForLargeWrites() throws JMException {
+    try (TestCluster context = new TestCluster(2)) {
+      WaitForRepairsRequest.Builder request = WaitForRepairsRequest.newBuilder().setWaitMs(1_000);
+      for (int index = 0; index < Limits.MAX_BATCH_COUNT; index++) {
+        request.addKeysBuilder().setKind(KeyKind.KEY_KIND_EVIDENCE).setKey("rate/" + index);
+      }
+      // Earlier tests may have left some, which can be collected at any time.
+      long initialCount = countFollowedWrites();
+
+      for (int value = 0; value < 60; value++) {
+        request.setRevision(context.putEvidence("rate/0", value).getRevision());
+        var wait = context.getApi(0).waitForRepairs(request.build(), Cancellation.NONE);
+        assertThat(context.waitFor(wait).getIsDone()).isTrue();
+        context.runFor(200);
+      }
+
+      assertThat(countFollowedWrites()).isBetween(1L, initialCount + 12);
+    }
+  }
+
+  /** Returns the number of reachable WriteProgress objects in this process. */
+  private static long countFollowedWrites() throws JMException {
+    Object histogram =
+        ManagementFactory.getPlatformMBeanServer()
+            .invoke(
+                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                "gcClassHistogram",
+                new Object[] {null},
+                new String[] {String[].class.getName()});
+    return Pattern.compile("(\\d+) +\\d+ +dev.factd.core.inspect.WriteProgress\\s")
+        .matcher(histogram.toString())
+        .results()
+        .mapToLong(match -> Long.parseLong(match.group(1)))
+        .sum();
   }
 
   private static List<RepairProgress> waitForAll(
