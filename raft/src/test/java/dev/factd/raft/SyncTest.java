@@ -34,6 +34,8 @@ class SyncTest {
   void majoritySyncsAnEntryBeforeAnyReplicaAppliesIt(int voterCount) throws Exception {
     try (TestCluster cluster = new TestCluster(directory, voterCount);
         Recording recording = new Recording()) {
+      // A recording also has the events of the other case, which may run at the same time.
+      cluster.groupId = voterCount;
       recording.enable(SYNC_EVENT).withoutThreshold();
       recording.enable(StepEvent.class);
       recording.start();

@@ -1,6 +1,5 @@
 package dev.factd.core.inspect;
 
-import dev.factd.core.memory.HeapBudgets;
 import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -9,6 +8,7 @@ import dev.factd.core.api.CoalescedTask;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.log.LeaderLog;
 import dev.factd.core.log.TermLoop;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.wire.ProgressQuery;
 import dev.factd.core.wire.ShardProgress;
@@ -38,7 +38,12 @@ final class FollowedWrites {
   private final CoalescedTask expiry;
 
   FollowedWrites(
-      TermLoop loop, EvidenceTable evidence, FactStore store, LeaderLog log, RepairView repairs, HeapBudgets budgets) {
+      TermLoop loop,
+      EvidenceTable evidence,
+      FactStore store,
+      LeaderLog log,
+      RepairView repairs,
+      HeapBudgets budgets) {
     this.budgets = budgets;
     StepQueue steps = new StepQueue(loop);
     writes =

@@ -1,6 +1,5 @@
 package dev.factd.core.inspect;
 
-import java.time.Duration;
 import dev.factd.core.fact.FactRecord;
 import dev.factd.core.fact.FactStore;
 import dev.factd.core.log.LeaderLog;
@@ -16,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,20 +1,20 @@
 package dev.factd.simulation.scenario;
 
-import dev.factd.protocol.KeyKind;
-import dev.factd.protocol.Limits;
-import java.util.regex.Pattern;
-import javax.management.ObjectName;
-import javax.management.JMException;
-import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.core.api.Cancellation;
+import dev.factd.protocol.KeyKind;
+import dev.factd.protocol.Limits;
 import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.simulation.model.Key;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.junit.jupiter.api.Test;
 
 /** Waits whose dependents together exceed what a shard keeps for them. */
