@@ -342,11 +342,12 @@ public final class LongTable {
 
   /**
    * The hashes that a long probe passes are a cluster if few belong in its second half. Returns the
-   * number of partitions at which they would fill about one, or 1 without a cluster.
+   * number of partitions at which they would fill one or two, or 1 without a cluster.
    */
   private static int selectPartitionCount(
       Partition[] arrays, Partition array, int home, int distance) {
-    if (distance < MIN_CLUSTERED_PROBE_LENGTH * array.wordCount) {
+    if (distance < MIN_CLUSTERED_PROBE_LENGTH * array.wordCount
+        || arrays.length == FunctionBuckets.COUNT) {
       return 1;
     }
     int probeLength = distance / array.wordCount;
@@ -361,7 +362,7 @@ public final class LongTable {
     long rangeCount = TAG_LIMIT / (tags.getMax() - tags.getMin() + 1);
     return lateCount >= probeLength / 8
         ? 1
-        : Integer.highestOneBit(Math.clamp(rangeCount, 1, FunctionBuckets.COUNT));
+        : Integer.highestOneBit(Math.clamp(2 * rangeCount, 1, FunctionBuckets.COUNT));
   }
 
   private void grow(int partition) {
