@@ -11,6 +11,8 @@ The [budget of a task](../task-budget.md) then showed the same for facts that ar
 
 **Not chosen.** Mixing the hashes again would lose the order of tags, which the scans of stale facts need. Always using 1,024 partitions would take about 400 bytes for each hash of a small table.
 
+**Result.** The rollout takes 9 to 12 µs against 6 to 7 µs for a storm, which still misses the tester's limit of 1.5 times. In a profile, most of the difference is the ticks, polls and wake-ups of its 16 s.
+
 **Cost.** A table that grows past 300,000 hashes returns to 128 partitions, and tolerates clusters only as before.
 
 **Tests.** `RolloutProbeLengthTest`, and the task budget in `DefinitionChangeBeforeRecoveryTest`.

@@ -21,6 +21,14 @@ public interface EventLoop extends ReplicaLoop {
     execute(task);
   }
 
+  /**
+   * Returns this loop as its Raft replica sees it. Those tasks keep their order, and may overtake
+   * the others, so that a backlog delays no heartbeat.
+   */
+  default ReplicaLoop getReplicaLoop() {
+    return this;
+  }
+
   /** Returns the milliseconds since 1970 by the node's clock, which may be wrong or step back. */
   long getWallClockMillis();
 }

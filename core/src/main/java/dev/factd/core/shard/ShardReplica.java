@@ -129,7 +129,11 @@ public final class ShardReplica implements StateMachine {
         () ->
             group =
                 factory.openGroup(
-                    LeaderDirectory.getGroupId(shard), members, preferredLeader, this, loop));
+                    LeaderDirectory.getGroupId(shard),
+                    members,
+                    preferredLeader,
+                    this,
+                    loop.getReplicaLoop()));
   }
 
   /** Stops the replica and deletes its data. */

@@ -1,5 +1,6 @@
 package dev.factd.server.runtime;
 
+import dev.factd.consensus.replica.ReplicaLoop;
 import dev.factd.core.api.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -49,8 +50,7 @@ final class ShardLoop implements EventLoop {
 
   @Override
   public void executeUrgently(Runnable task) {
-    urgentTasks.add(task);
-    queueSlice();
+    addUrgentTask(task);
     getThread().endSleep();
   }
 
@@ -61,12 +61,49 @@ final class ShardLoop implements EventLoop {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
+    startTimer(delayNanos, () -> execute(task));
+  }
+
+  /**
+   * Its tasks are urgent, but end no sleep of the thread. See
+   * journal/bugs/elections-behind-a-backlog.md.
+   */
+  @Override
+  public ReplicaLoop getReplicaLoop() {
+    return new ReplicaLoop() {
+      @Override
+      public void execute(Runnable task) {
+        addUrgentTask(task);
+      }
+
+      @Override
+      public void executeAtIterationEnd(Runnable task) {
+        ShardLoop.this.executeAtIterationEnd(task);
+      }
+
+      @Override
+      public void schedule(long delayNanos, Runnable task) {
+        startTimer(delayNanos, () -> addUrgentTask(task));
+      }
+
+      @Override
+      public long getNanoTime() {
+        return ShardLoop.this.getNanoTime();
+      }
+    };
+  }
+
+  private void addUrgentTask(Runnable task) {
+    urgentTasks.add(task);
+    queueSlice();
+  }
+
+  private void startTimer(long delayNanos, Runnable action) {
     long slackNanos =
         delayNanos < MIN_COARSE_DELAY_NANOS
             ? 0
             : Math.floorMod(TIMER_PHASE_NANOS - System.nanoTime() - delayNanos, COARSE_TIMER_NANOS);
-    var _ =
-        getThread().schedule(() -> execute(task), delayNanos + slackNanos, TimeUnit.NANOSECONDS);
+    var _ = getThread().schedule(action, delayNanos + slackNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override

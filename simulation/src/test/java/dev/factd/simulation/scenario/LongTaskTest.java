@@ -26,6 +26,7 @@ import dev.factd.protocol.WriteResponse;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.RaftSettings;
+import dev.factd.simulation.consensus.Replica;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.testsupport.OpenBugException;
@@ -168,6 +169,35 @@ class LongTaskTest {
 
     assertBugIsFixed(() -> context.waitFor(write));
     assertThat(write.join().getOutcome()).isEqualTo(WriteOutcome.WRITE_OUTCOME_APPLIED);
+  }
+
+  /** A thread that serves hundreds of busy shards gives each a turn that late. */
+  @Test
+  @ExpectedToFail(
+      value = "a follower cannot tell a saturated thread of its leader from a stuck one",
+      withExceptions = OpenBugException.class)
+  void leaderWhoseThreadIsSaturatedKeepsItsTerm() {
+    context.defineQuote();
+    context.startWorker();
+    context.waitUntilValid("quote");
+    Replica leader = context.getReplica(TestCluster.SHARD_LEADER, TestCluster.SHARD_GROUP);
+    long term = leader.getVotingTerm();
+
+    // The loop of the shard's Raft replica is the last one.
+    context
+        .cluster
+        .getNode(TestCluster.SHARD_LEADER)
+        .getProcess()
+        .getLoops()
+        .getLast()
+        .setTaskDuration(2 * SECOND);
+    context.putEvidence("rate", 2);
+    context.runFor(20_000);
+
+    assertBugIsFixed(
+        () ->
+            assertThat(context.getReplica(0, TestCluster.SHARD_GROUP).getVotingTerm())
+                .isEqualTo(term));
   }
 
   /** Each share reads a total of subtotals, each of which reads its own costs. */
