@@ -58,6 +58,7 @@ final class ClosureExplainer {
   private final Set<StaleCause> causes = new LinkedHashSet<>();
   private long visitedEntryCount;
   private long distinctEntryCount;
+  private long evidenceCount;
   private long messageBytes;
 
   ClosureExplainer(
@@ -137,7 +138,7 @@ final class ClosureExplainer {
               // Segments may overlap, and counting removes the duplicates.
               if (visitedEntryCount > Math.max(MAX_SMALL_ENTRY_COUNT, distinctEntryCount)) {
                 visitedEntryCount = 0;
-                distinctEntryCount = builder.getEntryCount();
+                countEntries(builder);
                 checkLimits();
               }
             });
@@ -145,8 +146,13 @@ final class ClosureExplainer {
       throw new RequestException(
           ErrorCode.ERROR_CODE_UNAVAILABLE, "the fact has changed during its explanation");
     }
-    distinctEntryCount = builder.getEntryCount();
+    countEntries(builder);
     return builder.takeClosure();
+  }
+
+  private void countEntries(ClosureBuilder builder) {
+    distinctEntryCount = builder.getEntryCount();
+    evidenceCount = builder.countEvidenceAndSegments() - (long) builder.getSegmentCount();
   }
 
   private void checkLimits() {
@@ -161,8 +167,8 @@ final class ClosureExplainer {
       throw new RequestException(
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
           "the explanation has at least "
-              + distinctEntryCount
-              + " evidence records, facts and functions; the limit is "
+              + evidenceCount
+              + " evidence records; the limit is "
               + (messageBytes > MAX_RESPONSE_BYTES
                   ? MAX_RESPONSE_BYTES + " bytes"
                   : maxHeapBytes + " bytes of the node's heap")
