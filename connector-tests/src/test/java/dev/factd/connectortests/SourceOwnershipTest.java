@@ -104,6 +104,17 @@ class SourceOwnershipTest extends SourceFixture {
   }
 
   @Test
+  void listOfPrefixesWithoutAStateReplacesNoRecords() throws Exception {
+    createAmounts(1);
+    client.put(SourceKeys.getSourcePrefixesKey(name), copyFromUtf8("[\"" + name + "/\"]"));
+    client.put(SourceKeys.getOwnerKey(name + "/"), copyFromUtf8(name));
+    client.put(name + "/manual", copyFromUtf8("1"));
+
+    assertThat(launchSource(AMOUNT_TABLE).waitForExit(ExitStatus.FAILURE))
+        .contains("'" + name + "/manual'", "--snapshot");
+  }
+
+  @Test
   void recordsOfAnotherClientAreReplacedOnlyOnRequest() throws Exception {
     createAmounts(1);
     client.put(name + "/manual", copyFromUtf8("1"));

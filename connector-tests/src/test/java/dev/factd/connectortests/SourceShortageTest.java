@@ -36,15 +36,43 @@ class SourceShortageTest extends SourceFixture {
       for (int firstId = 0; firstId < 220_000; firstId += 2_000) {
         executeSql(INSERT_ROWS.formatted(firstId, firstId + 1_999));
       }
-      waitUntilAsserted(
-          () ->
-              assertThat(client.get(SystemKeys.getSourceErrorKey(name)).getValue().toStringUtf8())
-                  .contains("short of memory"));
+      waitForShortageError();
       assertThat(readVersion(SystemKeys.getGuardKey("@/"))).isZero();
 
       executeAndWait("DELETE FROM @ WHERE id < 219990");
 
       assertEvidence(AMOUNT_QUERY);
     }
+  }
+
+  @Test
+  void truncateThatDoesNotFitLeavesOtherTablesAlone() throws Exception {
+    createAmounts(10);
+    executeSql(CREATE_TABLE.replace("@", "@_large"));
+    try (var _ = startSource(AMOUNT_TABLE + "," + AMOUNT_TABLE.replace("@", "@_large"))) {
+      long version = readVersion("@/1");
+      String insert = INSERT_ROWS.formatted(1, 220_000).replace("@", "@_large");
+      executeSql("BEGIN; TRUNCATE @_large;" + insert + "COMMIT");
+      waitForShortageError();
+      long guardVersion = readVersion(SystemKeys.getGuardKey("@_large/"));
+
+      // The next session sets the guard again.
+      waitUntilAsserted(
+          () ->
+              assertThat(readVersion(SystemKeys.getGuardKey("@_large/")))
+                  .isGreaterThan(guardVersion));
+
+      assertThat(readVersion(SystemKeys.getGuardKey("@/"))).isZero();
+      assertThat(readVersion("@/1")).isEqualTo(version);
+    }
+    executeSql("TRUNCATE @_large");
+    startSource(AMOUNT_TABLE + "," + AMOUNT_TABLE.replace("@", "@_large"), "--snapshot").close();
+  }
+
+  private void waitForShortageError() {
+    waitUntilAsserted(
+        () ->
+            assertThat(client.get(SystemKeys.getSourceErrorKey(name)).getValue().toStringUtf8())
+                .contains("short of memory"));
   }
 }

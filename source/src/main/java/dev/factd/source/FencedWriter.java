@@ -193,7 +193,7 @@ final class FencedWriter {
           && String.valueOf(refusal.getMessage()).contains(Limits.SHORTAGE_REMEDY)) {
         // Even if an attempt applies later, it and the next write test the same position.
         runningWrite = null;
-        throw new MemoryShortageException(refusal, false);
+        throw new MemoryShortageException(refusal);
       }
       throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }

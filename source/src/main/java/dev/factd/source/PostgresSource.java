@@ -31,7 +31,7 @@ public final class PostgresSource {
   private final FencedWriter writer;
   private final PrefixClaims claims;
   private final ShortageCheck shortageCheck;
-  // A MemoryShortageException has ended a session, and no later one has reached the stream.
+  // The last session has ended with a MemoryShortageException.
   private boolean hasShortage;
   private @Nullable String snapshotCause;
   // A silent server may be waiting for a transaction or scanning, so each timeout doubles it.
@@ -78,9 +78,6 @@ public final class PostgresSource {
         LOGGER.warn("The source starts again: {}", e.getMessage());
       } catch (MemoryShortageException e) {
         hasShortage = true;
-        if (e.needsSnapshot()) {
-          snapshotCause = "the rows of a reload did not fit";
-        }
         reportError(e, false);
         LOGGER.warn(
             "The source waits for memory, or for deletes in PostgreSQL: {}", e.getMessage());
@@ -118,21 +115,24 @@ public final class PostgresSource {
     List<SourceTable> tables = catalog.publishTables();
     try (Database replication = Database.connectForReplication(config)) {
       claims.claimSource(control, tables);
-      if (hasShortage && snapshotCause == null && shortageCheck.haveTablesShrunk(control, tables)) {
+      boolean needsCheck = hasShortage;
+      hasShortage = false;
+      boolean deletesFirst = needsCheck && shortageCheck.haveTablesShrunk(control, tables);
+      if (deletesFirst) {
         snapshotCause = "factd is short of memory, and the tables have lost rows";
       }
 
       ReplicationSlot slot = new ReplicationSlot(control, replication, config);
       SourceSession session = new SourceSession(client, config, writer, catalog, slot);
-      ensureSnapshot(session, tables);
+      ensureSnapshot(session, tables, deletesFirst);
       session.followStream(tables);
     }
   }
 
-  private void ensureSnapshot(SourceSession session, List<SourceTable> tables)
+  private void ensureSnapshot(SourceSession session, List<SourceTable> tables, boolean deletesFirst)
       throws SQLException, IOException, InterruptedException {
     try {
-      session.ensureSnapshot(tables, snapshotCause, hasShortage, snapshotTimeout);
+      session.ensureSnapshot(tables, snapshotCause, deletesFirst, snapshotTimeout);
     } catch (SQLException e) {
       if (e.getCause() instanceof SocketTimeoutException) {
         snapshotTimeout = snapshotTimeout.multipliedBy(2);
@@ -140,7 +140,6 @@ public final class PostgresSource {
       throw e;
     }
     snapshotCause = null;
-    hasShortage = false;
     snapshotTimeout = config.queryTimeout;
   }
 

@@ -52,9 +52,11 @@ public final class PrefixClaims {
     List<String> stored = readPrefixes(client, config.name);
     List<String> prefixes = config.listPrefixes();
     ChangeSet claims = createChanges(stored, prefixes);
-    List<String> mirrored = stored;
-    if (stored.isEmpty()) {
-      EvidenceRecord state = client.get(SystemKeys.getSourceStateKey(config.name));
+    EvidenceRecord state = client.get(SystemKeys.getSourceStateKey(config.name));
+    // A source without a state owns nothing. The removal by release 0.6.0 leaves its list behind.
+    List<String> owned = state.getVersion() == 0 ? List.of() : stored;
+    List<String> mirrored = owned;
+    if (owned.isEmpty()) {
       Schema schema = SourceState.decodeRecord(state).schema();
       mirrored = LegacyPrefixes.findPrefixes(database, config, tables, schema);
     }
@@ -68,7 +70,7 @@ public final class PrefixClaims {
         // A client may have written during the first scan.
         checkOtherRecords(mirrored);
       } catch (SourceException e) {
-        writer.claimSource(createChanges(prefixes, stored));
+        writer.claimSource(createChanges(prefixes, owned));
         throw e;
       }
     }

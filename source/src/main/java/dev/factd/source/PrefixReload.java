@@ -44,9 +44,9 @@ final class PrefixReload {
 
   /**
    * Starts to replace {@code prefixes}. For one that is included already, it starts again. With
-   * {@code hasShortage}, it deletes their records, since a new version enlarges a record.
+   * {@code deletesFirst}, it deletes their records, since a new version enlarges a record.
    */
-  void addPrefixes(List<String> prefixes, boolean hasShortage) throws InterruptedException {
+  void addPrefixes(List<String> prefixes, boolean deletesFirst) throws InterruptedException {
     prefixes.forEach(prefix -> guards.setGuard(chunk, prefix));
     flushChunk();
     prefixes.forEach(prefix -> startRevisions.put(prefix, Long.MAX_VALUE));
@@ -55,7 +55,7 @@ final class PrefixReload {
       EvidenceRecord record = records.next();
       if (findPrefix(prefixes, record.getKey()) != null) {
         hasOldRecords = true;
-        setValue(record.getKey(), hasShortage ? null : record.getValue());
+        setValue(record.getKey(), deletesFirst ? null : record.getValue());
       }
     }
     flushChunk();
@@ -143,8 +143,8 @@ final class PrefixReload {
         return;
       } catch (MemoryShortageException e) {
         if (System.nanoTime() - deadlineNanos >= 0) {
-          // The tables may have become smaller since.
-          throw new MemoryShortageException(e, true);
+          // The next session repeats the reload, and checks whether the tables have shrunk.
+          throw e;
         }
         Thread.sleep(RETRY_DELAY);
       }

@@ -44,7 +44,7 @@ final class SnapshotLoader {
       ReplicationSlot slot,
       String timeline,
       List<SourceTable> tables,
-      boolean hasShortage,
+      boolean deletesFirst,
       Duration timeout)
       throws SQLException, IOException, InterruptedException {
     // The evidence is known to be outdated, and PostgreSQL may delay the new slot for any time.
@@ -54,7 +54,7 @@ final class SnapshotLoader {
     reload.setValue(
         SystemKeys.getSourceLsnKey(config.name), FencedWriter.encodeLsn(Position.NONE.lsn()));
     Heartbeat.addDeletes(reload.getChunk(), config.name);
-    reload.addPrefixes(config.listPrefixes(), hasShortage);
+    reload.addPrefixes(config.listPrefixes(), deletesFirst);
     LOGGER.info("Creating slot {}, which waits for all open write transactions", config.slot);
     long startNanos = System.nanoTime();
     ReplicationSlotInfo created = slot.recreateSlot(timeout);

@@ -44,7 +44,7 @@ final class SourceSession {
   void ensureSnapshot(
       List<SourceTable> tables,
       @Nullable String snapshotCause,
-      boolean hasShortage,
+      boolean deletesFirst,
       Duration timeout)
       throws SQLException, IOException, InterruptedException {
     String timeline = slot.readTimeline();
@@ -53,7 +53,7 @@ final class SourceSession {
     if (snapshotCause != null || cause != null) {
       LOGGER.warn("Taking a snapshot: {}", snapshotCause != null ? snapshotCause : cause);
       new SnapshotLoader(client, config, writer, catalog, heartbeat)
-          .loadSnapshot(slot, timeline, tables, hasShortage, timeout);
+          .loadSnapshot(slot, timeline, tables, deletesFirst, timeout);
     }
   }
 

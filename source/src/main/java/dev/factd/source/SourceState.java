@@ -27,7 +27,7 @@ record SourceState(String instance, long generation, String timeline, Schema sch
       throw new SourceException(
           "record "
               + record.getKey()
-              + " is not the state of a source. Delete it, for a new snapshot");
+              + " is not the state of a source. Delete it, and start the source with --snapshot");
     }
   }
 
