@@ -10,9 +10,12 @@
 
 A reservation is in the memory of the node that will stop. The stop thus ends it, and the manual's restart loop needs no release.
 
+The first fix tolerated UNIMPLEMENTED from a node of 0.6.0, but the client turns that status into UNAVAILABLE, so the command failed in a rolling upgrade.
+An independent tester (a model) found that. The command now skips a node whose status shows that release.
+
 **Rejected.** A reservation in the layout. It needs a new log entry, a release after the restart, and a root leader.
 
 **Cost.** An approval without a stop blocks the approval of other nodes for 60 s; `--dry-run` reserves nothing. Two simultaneous callers may both be refused.
 A token without the admin role, and a node of 0.6.0, reserve nothing. A broken link that carries no traffic is not known.
 
-**Tests.** `CanStopTest`, `FaultToleranceTest` and `StopReservationsTest`.
+**Tests.** `CanStopTest`, `CanStopOldNodeTest`, `FaultToleranceTest` and `StopReservationsTest`.

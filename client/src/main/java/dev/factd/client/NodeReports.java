@@ -48,10 +48,7 @@ final class NodeReports {
         });
   }
 
-  /**
-   * Sends {@code request} to one node, with one attempt. It succeeds without effect on a release
-   * that lacks the method.
-   */
+  /** Sends {@code request} to one node, with one attempt. */
   static CompletableFuture<Void> reserveStop(
       Cluster cluster, NodeInfo node, ReserveStopRequest request, long timeoutNanos) {
     return callNode(
@@ -63,7 +60,7 @@ final class NodeReports {
             (response, status) -> status)
         .thenAccept(
             status -> {
-              if (!status.isOk() && status.getCode() != Status.Code.UNIMPLEMENTED) {
+              if (!status.isOk()) {
                 throw FactdException.fromStatus(status);
               }
             });

@@ -57,6 +57,11 @@ final class CanStopCommand extends ClientCommand {
     return obstacles.isEmpty() ? ExitStatus.OK : ExitStatus.FAILURE;
   }
 
+  /** Release 0.6.0 has feature level 0, and lacks the method. */
+  private static boolean acceptsReservations(NodeReport report) {
+    return report.status() != null && report.status().getMaxFeatureLevel() > 0;
+  }
+
   /**
    * Returns the obstacles after the reservation. Of two concurrent callers, at least one thus sees
    * the reservation of the other.
@@ -64,7 +69,8 @@ final class CanStopCommand extends ClientCommand {
   private List<String> reserveNodes(FactdClient client, List<NodeReport> reports) {
     List<NodeInfo> runningNodes =
         reports.stream()
-            .filter(report -> report.status() != null && nodeIds.contains(report.node().getId()))
+            .filter(
+                report -> nodeIds.contains(report.node().getId()) && acceptsReservations(report))
             .map(NodeReport::node)
             .toList();
     ReserveStopRequest request =
