@@ -95,7 +95,7 @@ final class RootLeader {
     this.table = state.table;
     this.flush = new CoalescedTask(loop, this::flushEntry);
     this.flushTimer = new CoalescedTask(loop, this::queueFlush);
-    this.coalescer = new WriteCoalescer(loop, state, this::addWrites);
+    this.coalescer = new WriteCoalescer(loop, state, budgets, this::addWrites);
     this.sequencer = new WriteSequencer(state::hasResult, this::queueWrite);
     this.backlog = new WriteBacklog(write -> coalescer.submitWrite(write, batchNanos));
     this.expirer = new RecordExpirer(this, table);

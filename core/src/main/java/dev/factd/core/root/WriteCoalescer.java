@@ -1,6 +1,7 @@
 package dev.factd.core.root;
 
 import dev.factd.core.api.EventLoop;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.PublicationSchedule;
@@ -31,7 +32,7 @@ import java.util.function.Consumer;
 final class WriteCoalescer {
   private static final long MAX_GROUP_BYTES = 8 << 20;
 
-  // Of heap. One more write can merge all held writes into one entry, which must fit in a peer
+  // One more write can merge all held writes into one entry, which must fit in a peer
   // message.
   private static final long MAX_HELD_BYTES = Limits.MAX_MESSAGE_BYTES / 2;
 
@@ -48,6 +49,7 @@ final class WriteCoalescer {
   }
 
   private final EventLoop loop;
+  private final HeapBudgets budgets;
   private final EvidenceTable table;
   private final Map<String, Integer> holdPolicies;
   private final Consumer<List<FlatWrite>> publisher;
@@ -56,12 +58,15 @@ final class WriteCoalescer {
   private final Set<Group> groups = new LinkedHashSet<>();
   private final ClosureHolds closureHolds = new ClosureHolds();
   private long heldBytes;
+  private long heldHeapBytes;
   private long arrivalCount;
   private long totalHeldCount;
   private long totalHeldMillis;
 
-  WriteCoalescer(EventLoop loop, RootState state, Consumer<List<FlatWrite>> publisher) {
+  WriteCoalescer(
+      EventLoop loop, RootState state, HeapBudgets budgets, Consumer<List<FlatWrite>> publisher) {
     this.loop = loop;
+    this.budgets = budgets;
     this.table = state.table;
     this.holdPolicies = state.holdPolicies;
     this.publisher = publisher;
@@ -97,7 +102,8 @@ final class WriteCoalescer {
     group.bytes = write.getSerializedSize();
     group.arrivalNanos = now;
     group.heapBytes = write.estimateHeapBytes();
-    heldBytes += group.heapBytes;
+    heldBytes += group.bytes;
+    heldHeapBytes += group.heapBytes;
     boolean joinsGroup = Arrays.stream(keys).anyMatch(groupsByKey::containsKey);
     group.deadlineNanos = now + getMaxHoldNanos(write.toMessage(), joinsGroup);
     for (long key : keys) {
@@ -112,7 +118,8 @@ final class WriteCoalescer {
     groups.add(group);
     if (now - group.deadlineNanos >= 0
         || group.bytes > MAX_GROUP_BYTES
-        || heldBytes > MAX_HELD_BYTES) {
+        || heldBytes > MAX_HELD_BYTES
+        || heldHeapBytes > budgets.getMaxRequestBytes()) {
       publishGroup(group, now);
     }
   }
@@ -265,7 +272,8 @@ final class WriteCoalescer {
 
   private void publishGroup(Group group, long now) {
     groups.remove(group);
-    heldBytes -= group.heapBytes;
+    heldBytes -= group.bytes;
+    heldHeapBytes -= group.heapBytes;
     for (long key : group.keys) {
       groupsByKey.remove(key);
       recordPublication(key, now);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.LoggedWrite;
 import dev.factd.core.wire.RepairReport;
@@ -12,10 +13,13 @@ import dev.factd.protocol.Change;
 import dev.factd.protocol.Condition;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.Put;
+import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteCoalescerTest {
   private static final ByteString VALUE = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
@@ -29,6 +33,25 @@ class WriteCoalescerTest {
       Condition.newBuilder().setKey("heartbeat").setVersion(1).build();
 
   private final List<LoggedWrite> publishedWrites = new ArrayList<>();
+  private final HeapBudgets budgets = new HeapBudgets();
+
+  @ParameterizedTest
+  @CsvSource({"256, true", "2048, false"})
+  void numberOfHeldWritesGrowsWithTheHeap(long heapMebibytes, boolean isPublishedEarly) {
+    budgets.update(heapMebibytes << 20, 1);
+    WriteCoalescer coalescer = createCoalescerWithHotKey("hot");
+    WriteRequest write =
+        WriteRequest.newBuilder()
+            .setId(WriteId.newBuilder().setSequence(1))
+            .addChanges(createPut("hot", ByteString.EMPTY))
+            .build();
+
+    for (int count = 0; count < 150_000; count++) {
+      submitWrite(coalescer, write);
+    }
+
+    assertThat(publishedWrites.isEmpty()).isNotEqualTo(isPublishedEarly);
+  }
 
   @Test
   void writeThatMergesAllHeldWritesFitsInOneMessage() {
@@ -37,6 +60,7 @@ class WriteCoalescerTest {
         new WriteCoalescer(
             new StoppedLoop(),
             new RootState(new EvidenceTable()),
+            budgets,
             writes ->
                 entries.add(
                     RootEntry.newBuilder()
@@ -96,6 +120,7 @@ class WriteCoalescerTest {
         new WriteCoalescer(
             new StoppedLoop(),
             state,
+            budgets,
             writes -> writes.forEach(write -> publishedWrites.add(write.toMessage())));
     coalescer.recordReport(
         RepairReport.newBuilder().addRunningKeyHashes(KeyHash.of(KeyHash.EVIDENCE, key)).build());
