@@ -7,10 +7,12 @@
 **Cause.** Three kinds of buffer had no limit for the node: the incomplete message of a stream or relayed call, the 8 MiB window of a stream that the node does not read, and a stream's message that waits for the relay's target.
 
 **Fix.** Each kind is counted, and limited to a quarter of the free off-heap memory (`BufferLimits`). A call with a large message past a limit ends with `RESOURCE_EXHAUSTED`.
-Workers' streams are exempt from the fixed 64 MiB, since their end costs leases.
+
+**What failed.** Workers at first shared the clients' count, with a higher limit that equalled theirs below 256 MiB of free memory. An independent tester (a model) showed that slow uploads then ended healthy workers' streams, and made facts FAILED.
+Workers now have their own count, and their messages are refused only below 9 MiB of free memory.
 
 **Rejected by reasoning.** Not reading a stream: gRPC has already granted its window, and buffers that much anyway.
 
 **Cost.** The SDKs reopen such a stream, and send its unanswered writes again.
 
-**Tests.** In `GrpcServerTest`: `refusesLargeStreamedWritesWhileTooManyHaveArrivedInPart` and the two `relayEndsStreamsWhose...`.
+**Tests.** In `GrpcServerTest`: `refusesLargeStreamedWritesWhileTooManyHaveArrivedInPart`, `workersKeepTheirStreamsWhileTooManyMessagesHaveArrivedInPart` and the two `relayEndsStreamsWhose...`.

@@ -1,6 +1,8 @@
 package dev.factd.server.grpc;
 
+import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.Limits;
+import io.grpc.ServerCall;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,12 +18,26 @@ public record BufferLimits(LongSupplier headroomBytes) {
   private static final long MIN_BYTES = 9 << 20;
   private static final long MAX_BYTES = 1 << 30;
 
-  /** Returns the limit of the buffers whose loss costs more than a retry. */
+  /**
+   * The end of a worker's stream counts as a crash of its runs. So its messages are refused only if
+   * the memory {@link #isExhausted}.
+   */
+  static boolean isWorkStream(ServerCall<?, ?> call) {
+    return call.getMethodDescriptor()
+        .getFullMethodName()
+        .equals(FactdGrpc.getWorkMethod().getFullMethodName());
+  }
+
+  boolean isExhausted() {
+    return headroomBytes.getAsLong() < MIN_BYTES;
+  }
+
+  /** Returns the limit of the unread requests, which no other limit exceeds. */
   long getHardLimitBytes() {
     return Math.clamp(headroomBytes.getAsLong() / HEADROOM_DIVISOR, MIN_BYTES, MAX_BYTES);
   }
 
-  /** Returns the limit of the clients' incomplete requests. */
+  /** Returns the limit of the incomplete messages of clients, and of those of workers. */
   long getMaxUploadBytes() {
     return Math.min(getHardLimitBytes(), Limits.MAX_MESSAGE_BYTES);
   }

@@ -2,6 +2,7 @@ package dev.factd.server.grpc;
 
 import com.google.common.util.concurrent.AtomicLongMap;
 import dev.factd.protocol.Limits;
+import io.grpc.ServerCall;
 
 /**
  * Bounds a node's relayed requests: the single request of a call until it is answered, and a
@@ -15,11 +16,24 @@ final class RelayBudget {
    */
   static final long MAX_TARGET_BYTES = Limits.MAX_MESSAGE_BYTES;
 
+  /** A status request must not fail because of other clients' large requests. */
+  static final int MAX_EXEMPT_UNARY_BYTES = 1 << 10;
+
   private final BufferLimits limits;
   private final AtomicLongMap<Integer> byteCountsByTargetId = AtomicLongMap.create();
 
   RelayBudget(BufferLimits limits) {
     this.limits = limits;
+  }
+
+  /** Returns the size up to which a message of {@code call} is never refused. */
+  int getMaxExemptBytes(ServerCall<?, ?> call) {
+    if (call.getMethodDescriptor().getType().clientSendsOneMessage()) {
+      return MAX_EXEMPT_UNARY_BYTES;
+    }
+    return BufferLimits.isWorkStream(call) && !limits.isExhausted()
+        ? Integer.MAX_VALUE
+        : UploadLimiter.MAX_EXEMPT_BYTES;
   }
 
   /** A request of up to {@code maxExemptBytes} is always added. */

@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * owns the state.
  */
 final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
-  /** A status request must not fail because of other clients' large requests. */
-  private static final int MAX_EXEMPT_BYTES = 1 << 10;
-
   private final ServerCall<Q, R> inbound;
   private final int targetId;
   private final Executor loop;
@@ -98,7 +95,7 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
     boolean isAbandoned =
         status.getCode() == Status.Code.CANCELLED
             || status.getCode() == Status.Code.DEADLINE_EXCEEDED;
-    if (isAbandoned && channel != null && countedBytes > MAX_EXEMPT_BYTES) {
+    if (isAbandoned && channel != null && countedBytes > RelayBudget.MAX_EXEMPT_UNARY_BYTES) {
       HealthGrpc.newFutureStub(channel)
           .check(HealthCheckRequest.getDefaultInstance())
           .addListener(() -> budget.releaseBytes(targetId, countedBytes), loop);
@@ -121,8 +118,7 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
     }
     // It counts from here on, since it takes heap while it waits for the relay loop.
     int byteCount = ((MessageLite) request).getSerializedSize();
-    int maxExemptBytes = isStream() ? UploadLimiter.MAX_EXEMPT_BYTES : MAX_EXEMPT_BYTES;
-    if (budget.tryAddBytes(targetId, byteCount, maxExemptBytes)) {
+    if (budget.tryAddBytes(targetId, byteCount, budget.getMaxExemptBytes(inbound))) {
       loop.execute(() -> relayRequest(request, byteCount));
     } else {
       queueStep(

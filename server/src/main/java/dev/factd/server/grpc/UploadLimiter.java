@@ -1,6 +1,5 @@
 package dev.factd.server.grpc;
 
-import dev.factd.protocol.FactdGrpc;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -29,7 +28,8 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
   private static final Context.Key<Upload> UPLOAD = Context.key("upload");
 
   private final BufferLimits limits;
-  private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong clientBytes = new AtomicLong();
+  private final AtomicLong workerBytes = new AtomicLong();
 
   UploadLimiter(BufferLimits limits) {
     this.limits = limits;
@@ -75,14 +75,20 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
   private final class Upload extends ServerStreamTracer {
     // Null once the call has ended or was refused.
     private @Nullable RefusableCall<?, ?> call;
-    // The bytes of the incomplete message, and those of them that are in usedBytes.
+    // The bytes of the incomplete message, and those of them that are counted.
     private long byteCount;
     private long countedBytes;
+    private boolean isWorker;
     // Null once the call has ended.
     private @Nullable List<Runnable> completionActions;
 
     synchronized void startCounting(RefusableCall<?, ?> countedCall) {
       call = countedCall;
+      isWorker = BufferLimits.isWorkStream(countedCall);
+    }
+
+    private AtomicLong getUsedBytes() {
+      return isWorker ? workerBytes : clientBytes;
     }
 
     synchronized void deferActions() {
@@ -121,16 +127,12 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
       if (counted == null || byteCount <= MAX_EXEMPT_BYTES) {
         return;
       }
-      long totalBytes = usedBytes.addAndGet(byteCount - countedBytes);
+      long totalBytes = getUsedBytes().addAndGet(byteCount - countedBytes);
       countedBytes = byteCount;
-      // The end of a worker's stream ends its leases.
-      long limitBytes =
-          counted
-                  .getMethodDescriptor()
-                  .getFullMethodName()
-                  .equals(FactdGrpc.getWorkMethod().getFullMethodName())
-              ? limits.getHardLimitBytes()
-              : limits.getMaxUploadBytes();
+      if (isWorker && !limits.isExhausted()) {
+        return;
+      }
+      long limitBytes = limits.getMaxUploadBytes();
       // A message above the limit succeeds while it is almost the only one.
       if (totalBytes > limitBytes && totalBytes - byteCount > limitBytes / 4) {
         stopCounting();
@@ -158,7 +160,7 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
 
     private synchronized void releaseBytes() {
       if (countedBytes > 0) {
-        usedBytes.addAndGet(-countedBytes);
+        getUsedBytes().addAndGet(-countedBytes);
       }
       byteCount = 0;
       countedBytes = 0;

@@ -455,6 +455,30 @@ final class GrpcServerTest {
   }
 
   @Test
+  void workersKeepTheirStreamsWhileTooManyMessagesHaveArrivedInPart() throws Exception {
+    headroomBytes = 36 << 20;
+    writeHandler = _ -> CompletableFuture.completedFuture(WriteResponse.getDefaultInstance());
+    CompletableFuture<Void> gate = blockConnectionThread();
+    Semaphore arrivals = new Semaphore(0);
+    workHandler = _ -> arrivals.release();
+    WorkRequest.Builder message = WorkRequest.newBuilder();
+    for (int count = 0; count < 3; count++) {
+      message.addResultsBuilder().addResultsBuilder().setValue(LARGE_VALUE);
+    }
+    int workerCount = 6;
+    for (int count = 0; count < workerCount; count++) {
+      var _ = FactdGrpc.newFutureStub(channel).write(createLargeWrite(4 << 20));
+      var call = channel.newCall(FactdGrpc.getWorkMethod(), CallOptions.DEFAULT);
+      call.start(new ClientCall.Listener<>() {}, new Metadata());
+      call.sendMessage(message.build());
+    }
+
+    gate.complete(null);
+
+    assertThat(arrivals.tryAcquire(workerCount, 20, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
   void relayEndsStreamsWhoseMessagesWaitForAStalledTarget() throws Exception {
     FactdGrpc.FactdStub relayed = FactdGrpc.newStub(startRelay());
     CompletableFuture<Throwable> failure = new CompletableFuture<>();

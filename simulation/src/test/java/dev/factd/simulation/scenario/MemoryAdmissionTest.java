@@ -256,8 +256,8 @@ class MemoryAdmissionTest {
   void firstCommitsWithinTheirReservationFitAfterValuesHaveGrownToTheirLevel() {
     try (TestCluster context = new TestCluster(14)) {
       context.waitFor(startPuts(context, 0, 0, 100, 9_000));
-      context.waitFor(startDefines(context, 0, 16_000, createProgram(4)));
-      limitMemory(context, 3, 12_000_000);
+      context.waitFor(startDefines(context, 0, 16_000, createProgram(5)));
+      limitMemory(context, 3, 10_000_000);
       assertThatThrownBy(
               () -> {
                 for (int valueBytes = 9_000; valueBytes < 200_000; valueBytes += valueBytes / 10) {

@@ -173,9 +173,11 @@ class WideRunMemoryTest {
 
   @Test
   void shardImportsNoFirstPartOfALargeClosure() {
-    try (TestCluster context = new TestCluster(2, 2)) {
+    try (TestCluster context = TestCluster.startWithShardOnEachNode(2, 2)) {
+      IntStream.range(0, 2).forEach(context::waitUntilReady);
+      int totalNodeId = context.getStatus(0).getShards(0).getShard() == 1 ? 0 : 1;
       List<Key> parts = new ArrayList<>();
-      for (int partIndex = 0; partIndex < 480; partIndex++) {
+      for (int partIndex = 0; partIndex < 500; partIndex++) {
         String prefix = "r" + partIndex + "/";
         String part = context.findKey("part" + partIndex + "/", 0);
         List<Key> rows =
@@ -186,7 +188,7 @@ class WideRunMemoryTest {
       String base = context.findKey("base/", 0);
       String total = context.findKey("total/", 1);
       context.defineFact(base, TestCluster.createProgram(10, 0, parts.toArray(Key[]::new)), parts);
-      ManualWorker worker = new ManualWorker(context, TestCluster.SHARD_LEADER);
+      ManualWorker worker = new ManualWorker(context, 1 - totalNodeId);
       IntStream.rangeClosed(0, parts.size()).forEach(_ -> worker.commitJob(worker.takeJob()));
       worker.close();
       context.waitUntilValid(base);
@@ -196,8 +198,7 @@ class WideRunMemoryTest {
       context.startWorker();
       context.runFor(5_000);
 
-      assertThat(context.getStatus(TestCluster.SHARD_LEADER).getShards(1).getMemoryBytes())
-          .isLessThan(1 << 20);
+      assertThat(context.getStatus(totalNodeId).getShards(0).getMemoryBytes()).isLessThan(1 << 20);
       setUsedPercent(context, 50);
       context.waitUntilValid(total);
     }
