@@ -17,7 +17,7 @@ An early cutoff makes it VALID again without a run. The entry is an ordinary one
 **Cost.** One closure entry, of about 10 bytes, for each owned prefix in which a fact or its inputs read an absent key. `explain` lists the guard key. Other reads test one more flag.
 
 **Second fix.** A commit from before the source's claim, or of 0.6.0, lacks that entry. The first claim of a prefix now counts as a delete of every absent key: `EvidenceTable.getVersion` returns at least its revision
-for them. Every replica then checks all its facts, and an early cutoff adds the entry. `upgrade finalize` counts as a claim if a prefix has an owner. A record that only claims change, in the closure of every absent read,
+for them. Every replica then checks all its facts, and an early cutoff adds the entry. `upgrade finalize` counts as a claim if a prefix has an owner, and so does the restore of a backup from before it, which a tester (a model) found missing. A record that only claims change, in the closure of every absent read,
 would need no pass, but would miss the commits of 0.6.0.
 
 **Its cost.** Once for each claim: a pass over all facts, and a STALE interval and an unchanged notice for each dependent of any absent key, in any prefix. A failed fact that read one runs again.

@@ -58,6 +58,11 @@ public final class RootBackup {
 
   /** Captures the first state of a restored root group, whose log ends at {@code baseRevision}. */
   public StateMachine.Snapshot captureRestoredState(long baseRevision, ClusterLayout layout) {
+    // The restored cluster has the newest level, without the entry that would have raised it.
+    if (header.getLayout().getFeatureLevel() < PrefixOwnership.FEATURE_LEVEL
+        && table.getSystemRecords().hasOwner()) {
+      table.setClaimRevision(baseRevision);
+    }
     table.setRevision(baseRevision);
     return captureState(table, layout, header.getHoldPoliciesMap());
   }

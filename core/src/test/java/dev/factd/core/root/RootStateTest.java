@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
+import dev.factd.consensus.StateMachine;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.FeedEntry;
@@ -26,6 +27,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -352,6 +354,29 @@ class RootStateTest {
 
     assertThat(state.table.getVersion(absentHash)).isEqualTo(9);
     assertThat(getRateVersion(state)).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 100", "1, 8"})
+  void restoreThatRaisesTheFeatureLevelCountsAsAClaim(int backupLevel, long expectedRevision)
+      throws Exception {
+    RootState state = createStateWithRate();
+    state.layout = ClusterLayout.newBuilder().setGeneration(1).setFeatureLevel(backupLevel).build();
+    state.applyEntry(8, createEntry(createPut(2, 1, SourceKeys.getOwnerKey("cost/"))));
+    RootBackup backup = loadBackup(RootBackup.captureState(state.table, state.layout, Map.of()));
+
+    ClusterLayout layout = state.layout.toBuilder().setFeatureLevel(1).build();
+    RootBackup restored = loadBackup(backup.captureRestoredState(100, layout));
+
+    assertThat(restored.getHeader().getClaimRevision()).isEqualTo(expectedRevision);
+  }
+
+  private static RootBackup loadBackup(StateMachine.Snapshot snapshot) throws Exception {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (snapshot) {
+      snapshot.writeTo(output);
+    }
+    return new RootBackup(new ByteArrayInputStream(output.toByteArray()));
   }
 
   private static String formatOverwrittenFlags(RootEntry entry) {
