@@ -253,20 +253,19 @@ class MemoryAdmissionTest {
   }
 
   @Test
-  void firstCommitsWithinTheirReservationFitAfterValuesHaveGrownToTheirLevel() {
+  void growingValuesLeaveTheReservationsOfFirstCommits() {
     try (TestCluster context = new TestCluster(14)) {
-      context.waitFor(startPuts(context, 0, 0, 100, 9_000));
-      context.waitFor(startDefines(context, 0, 16_000, createProgram(5)));
-      limitMemory(context, 3, 10_000_000);
-      assertThatThrownBy(
-              () -> {
-                for (int valueBytes = 9_000; valueBytes < 200_000; valueBytes += valueBytes / 10) {
-                  for (int index = 0; index < 100; index += 5) {
-                    context.waitFor(startPuts(context, 0, index, 5, valueBytes));
-                    context.runFor(300);
-                  }
-                }
-              })
+      context.waitFor(startPuts(context, 0, 0, 1, 9_000));
+      context.waitFor(startDefines(context, 0, 16_000, createProgram(4)));
+      context.runFor(2_000);
+      // The definitions have reserved 15% of this limit.
+      context
+          .cluster
+          .getNode(TestCluster.SHARD_LEADER)
+          .setMemoryModel(_ -> MemoryLimitsTest.createLimit(16_000_000, 20_000_000));
+      context.runFor(500);
+
+      assertThatThrownBy(() -> context.waitFor(startPuts(context, 0, 0, 1, 9_900)))
           .hasMessageContaining("over 90%");
 
       context.startWorker();
