@@ -16,6 +16,8 @@ A client's first write was also hedged without need if it was sent between the f
 
 **Cost.** If such an attempt's node is silent, the unknown outcome is reported only when its stream or connection is replaced.
 
-**Left.** Python starts a second attempt only after 2 s without an answer to a probe, and then reports any error as an unknown outcome.
+**Python** starts a second attempt after 2 s without an answer to a probe, and then reported any error as an unknown outcome. It now waits for the stalled attempt too,
+under a new watchdog, which delays the error by 2 s if that node is silent. It keeps only one stalled attempt open. The outcome stays unknown if it has cancelled an attempt:
+a second stalled one, or one that it replaced after an earlier write had failed.
 
-**Test.** `HedgedRefusalTest`.
+**Test.** `HedgedRefusalTest`, `test_python_hedged_refusal.py`.

@@ -49,6 +49,7 @@ class Call(Generic[Response]):
     def __init__(
         self, cluster: Cluster, method: str, response_type: type[Response], deadline: float, *, is_change: bool = False
     ) -> None:
+        # Whether an attempt has ended without a refusal, or was abandoned.
         self.may_be_applied = False
         self._cluster = cluster
         self._method = method
@@ -72,8 +73,13 @@ class Call(Generic[Response]):
 
     def _run_call(self, request: Message) -> Response:
         try:
-            return self._repeat_attempts(request)
+            response = self._repeat_attempts(request)
+            if self._is_rejection(response) and (accepted := self._wait_for_stalled_change()) is not None:
+                return accepted
+            return response
         except FactdError as error:
+            if (accepted := self._wait_for_stalled_change()) is not None:
+                return accepted
             if self.may_be_applied:
                 raise create_unknown_outcome(error) from error
             raise
@@ -81,6 +87,27 @@ class Call(Generic[Response]):
             if self._stalled_attempt:
                 self._stalled_attempt.close()
                 self._stalled_attempt = None
+
+    def _is_rejection(self, response: Response) -> bool:
+        """Return whether `response` refuses only its own attempt."""
+        return False
+
+    def _record_failure(self, error: FactdError) -> None:
+        # A broken connection and a refusal both have the code UNAVAILABLE.
+        self.may_be_applied |= self._is_change and error.code == ErrorCode.ERROR_CODE_UNAVAILABLE
+
+    def _wait_for_stalled_change(self) -> Response | None:
+        """Return the stalled attempt's response unless it is refused. Set `may_be_applied` if it stalls again."""
+        attempt = self._stalled_attempt
+        if not (self._is_change and attempt):
+            return None
+        watchdog = Watchdog(self._cluster, attempt.connection, None, self._timeout_tick_count)
+        with closing(watchdog), suppress(FactdError):
+            while not attempt.wait_for_end(min(TICK_S, self._deadline - time.monotonic())):
+                Call._check_progress(self, attempt.connection.address, watchdog)
+        response = self._poll_stalled_attempt()
+        self.may_be_applied |= self._stalled_attempt is not None
+        return response
 
     def _repeat_attempts(self, request: Message) -> Response:
         failure_count = 0
@@ -102,8 +129,6 @@ class Call(Generic[Response]):
             except RetryableError as error:
                 if error.code == ErrorCode.ERROR_CODE_REQUEST_EXPIRED:
                     raise
-                # A broken connection and a refusal both have the code UNAVAILABLE.
-                self.may_be_applied |= self._is_change and error.code == ErrorCode.ERROR_CODE_UNAVAILABLE
                 self._cluster.demote_address(address)
                 failure_count += 1
                 if not self._cluster.wait_before_retry(failure_count, self._deadline):
@@ -120,12 +145,13 @@ class Call(Generic[Response]):
                 try:
                     self._check_progress(address, watchdog)
                 except FactdError:
-                    self.may_be_applied |= self._is_change
+                    self.may_be_applied |= self._is_change and self._stalled_attempt is not None
                     self._stalled_attempt = self._stalled_attempt or attempt
                     raise
             try:
                 return attempt.read_response()
-            except FactdError:
+            except FactdError as error:
+                self._record_failure(error)
                 if (response := self._poll_stalled_attempt()) is not None:
                     return response
                 raise
@@ -145,6 +171,11 @@ class Call(Generic[Response]):
     def _poll_stalled_attempt(self) -> Response | None:
         if (attempt := self._stalled_attempt) and attempt.wait_for_end():
             self._stalled_attempt = None
-            with closing(attempt), suppress(FactdError):
-                return attempt.read_response()
+            with closing(attempt):
+                try:
+                    response = attempt.read_response()
+                except FactdError as error:
+                    self._record_failure(error)
+                else:
+                    return None if self._is_rejection(response) else response
         return None

@@ -224,6 +224,9 @@ class _WriteCall(Call[WriteResponse]):
         self._writer.prepare_attempt(self._request, self._locks)
         return super()._send_attempt(address, self._request)
 
+    def _is_rejection(self, response: WriteResponse) -> bool:
+        return find_rejection(response) is not None
+
     def _check_progress(self, address: str, watchdog: Watchdog) -> None:
         super()._check_progress(address, watchdog)
         if self._failure_count != self._writer.failure_count and (
