@@ -6,10 +6,11 @@ import signal
 import threading
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import pytest
+from aging_proxy import AgingProxy
 from factd import Client, ClientOptions
 from factd._calls import Call
 from factd.v1.evidence_pb2 import Change, Condition, Put, WriteRequest, WriteResponse
@@ -389,6 +390,19 @@ def test_shutdown_during_a_long_run_is_no_failed_attempt(sdk: Driver, cluster: C
 
     wait_until(lambda: explain_fact()["repair_state"] != "LEASED")
     assert explain_fact()["attempt_count"] == 0
+
+
+def test_run_outlasts_the_grace_period_of_a_goaway(
+    sdk: Driver, cluster: Cluster, stack: ExitStack, pytestconfig: pytest.Config, name: str
+) -> None:
+    proxy = stack.enter_context(closing(AgingProxy(cluster, age_ms=1000, grace_ms=5000)))
+    worker = Driver(pytestconfig.getoption("sdk"), create_plaintext_environment(proxy.addresses[0]), TIMEOUT_S)
+    stack.callback(worker.stop)
+    start_worker(worker, name)
+    sdk.call("put", name, "value")
+    sdk.call("define", name, {name: f"evidence:{name} sleep:14000 evidence:{name}/absent"})
+    assert look_up(sdk, name) == "VALID value-"
+    assert worker.call("get_started_keys").count(name) == 1
 
 
 def test_notice_repeats_until_a_handler_returns(sdk: Driver, name: str) -> None:

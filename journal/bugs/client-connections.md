@@ -10,4 +10,4 @@
 | A rolling restart left most Python clients on one node. | They never returned to a node. | A client probes its first choice with reads, and returns after five successes. That count doubles while the node flaps. | `test_python_failback.py` |
 | The Java SDK refused a host name with an underscore. | `java.net.URI` rejects it, and gRPC's resolver uses that class. | The SDK resolves such a name itself. With TLS it names the cause instead. | `test_java_host_names.py` |
 
-**Limit.** A proxy that also ends the old connection after a grace period still ends its leases. Moving a lease to another stream needs a change of the protocol.
+**Limit.** A proxy that also ends the old connection after a grace period still ended its leases; see [the later fix](lease-ends-after-goaway.md).

@@ -197,11 +197,11 @@ class Cluster:
         return Attempt(self, connection, future, response_type)
 
     def start_stream(
-        self, address: str, method: str, requests: Iterator[bytes], node_id: int | None
+        self, route: str | Connection, method: str, requests: Iterator[bytes], node_id: int | None
     ) -> tuple[Connection, grpc.Call]:
         """Return a connection, which the caller must release, and an iterator over the serialized responses."""
         with self._lock:
-            connection = self._acquire_connection(address)
+            connection = self._acquire_connection(route)
             stub = connection.channel.stream_stream(SERVICE_PATH + method)
             return connection, stub(requests, metadata=self._create_headers(connection, node_id))
 

@@ -1,5 +1,6 @@
 """The worker protocol: it queues leases for the slots, and sends their reads, results and heartbeats."""
 
+import secrets
 import threading
 import time
 from collections import deque
@@ -37,6 +38,9 @@ _MAX_STALL_S = 0.1
 _MAX_UNANSWERED_BYTES = 16 << 20
 _MIN_COUNTED_BYTES = 1024
 _RELEASE_TIMEOUT_S = 1
+# gRPC does not report a GOAWAY, after which a proxy may close the connection. A new call uses a new connection then,
+# so the stream of a longer run moves to a new call at this interval.
+_MOVE_INTERVAL_S = 1
 _LEASE_ENDED = ReadResponse()
 
 # The shard, the term and the counter.
@@ -48,11 +52,13 @@ class _Connection:
     """One node's stream, its leases until their outcomes, and its next request."""
 
     stream: Stream
+    hello: WorkerHello
     tasks: dict[_LeaseId, "Task"] = field(default_factory=dict)
     request: WorkRequest = field(default_factory=WorkRequest)
     result_batches: dict[tuple[int, int], ResultBatch] = field(default_factory=dict)
     result_bytes: int = 0
     sent_time: float = 0
+    moved_time: float = 0
 
 
 # A failed deque.remove formats its argument, which would include the inputs of every lease.
@@ -108,12 +114,16 @@ class Dispatcher:
         self._is_draining = False
 
     def on_open(self, stream: Stream) -> None:
+        request = WorkRequest(hello=self._hello)
+        request.hello.session_secret = secrets.randbits(64) | 1
         with self._lock:
-            connection = self._connections[stream] = _Connection(stream, request=WorkRequest(hello=self._hello))
+            connection = self._connections[stream] = _Connection(stream, request.hello, request=request)
             self._send_request(connection)
 
     def on_response(self, stream: Stream, payload: bytes) -> None:
         response = WorkResponse.FromString(payload)
+        if response.is_moved:
+            stream.drain_current_call()
         with self._lock:
             connection = self._connections[stream]
             for outcomes in response.outcomes:
@@ -235,6 +245,9 @@ class Dispatcher:
                 if task.start_time > 0 and not task.is_start_reported and not task.has_ended:
                     task.is_start_reported = True
                     task.connection.request.starts.add(shard=task.shard, term=task.term, counter=task.lease.counter)
+                if task.start_time > 0 and now - max(task.start_time, task.connection.moved_time) > _MOVE_INTERVAL_S:
+                    task.connection.moved_time = now
+                    task.connection.stream.resume_request = WorkRequest(resume=task.connection.hello)
             for connection in self._connections.values():
                 is_due = connection.tasks and now - connection.sent_time >= _HEARTBEAT_INTERVAL_S
                 # A queued request renews the leases too. While functions hold the GIL, gRPC sends less than one

@@ -16,6 +16,7 @@ from google.protobuf.message import Message
 
 from factd._calls import fetch_topology
 from factd._cluster import PROBE_TIMEOUT_S, Cluster
+from factd._connection import Connection
 from factd._event import SignalSafeEvent
 from factd._receipts import Receipts
 from factd._signals import run_outside_main_thread, start_thread
@@ -64,6 +65,35 @@ class StreamListener(Protocol):
     def on_permanent_error(self, error: PermanentError) -> None: ...
 
 
+class _Successor:
+    """A call that continues a stream when its current call has ended with the status OK."""
+
+    def __init__(
+        self,
+        start_call: Callable[[Iterator[bytes]], tuple[Connection, grpc.Call]],
+        resume_request: Message,
+        requests: SimpleQueue[bytes | None],
+    ) -> None:
+        activations: SimpleQueue[bool] = SimpleQueue()
+
+        def generate_requests() -> Iterator[bytes]:
+            yield resume_request.SerializeToString()
+            if activations.get():
+                yield from iter(requests.get, None)
+
+        self._activations = activations
+        connection, self.call = start_call(generate_requests())
+        # The stream has a reference to the same connection.
+        connection.release_reference()
+
+    def activate(self) -> None:
+        self._activations.put(True)
+
+    def cancel(self) -> None:
+        self.call.cancel()
+        self._activations.put(False)
+
+
 class Stream:
     """One gRPC stream, with a thread that reads it."""
 
@@ -77,6 +107,11 @@ class Stream:
         self.has_room = threading.Event()
         self.has_room.set()
         self.receipts = Receipts()
+        # A listener sets it to move the stream to a new call, which starts with this request.
+        self.resume_request: Message | None = None
+        self._successor: _Successor | None = None
+        self._is_move_accepted = False
+        self._is_move_refused = False
         self._probe = _PROBES[method].SerializeToString()
         self._identity = cluster.identity
         self._listener = listener
@@ -84,6 +119,7 @@ class Stream:
         self._lock = threading.Lock()
         self._requests: SimpleQueue[bytes | None] = SimpleQueue()
         self.connection, self._call = cluster.start_stream(address, method, iter(self._requests.get, None), node_id)
+        self._start_call = partial(cluster.start_stream, self.connection, method, node_id=node_id)
         listener.on_open(self)
         start_thread("stream", self._read_responses)
 
@@ -103,6 +139,24 @@ class Stream:
     def finish_requests(self) -> None:
         self._requests.put(None)
 
+    def move_if_requested(self) -> None:
+        """Send `resume_request` on a new call, unless a move is in progress or the node supports none."""
+        if self.resume_request is None:
+            return
+        with self._lock:
+            if self._successor and not self._is_move_accepted and self._successor.call.done():
+                self._is_move_refused = self._successor.call.code() != grpc.StatusCode.UNAVAILABLE
+                self._successor.cancel()
+                self._successor = None
+            if not (self._successor or self._is_move_accepted or self._is_move_refused or self.ended.is_set()):
+                self._successor = _Successor(self._start_call, self.resume_request, self._requests)
+                self.resume_request = None
+
+    def drain_current_call(self) -> None:
+        """Call it in on_response when the node has accepted `resume_request`. Later requests go to the new call."""
+        self._is_move_accepted = True
+        self.finish_requests()
+
     def cancel(self) -> None:
         self._call.cancel()
 
@@ -111,6 +165,10 @@ class Stream:
         self.cancel()
         self.finish_requests()
         with self._lock:
+            # A move may have replaced the call meanwhile.
+            self.cancel()
+            if self._successor:
+                self._successor.cancel()
             if not self.ended.is_set():
                 self._listener.on_end(self)
                 self.ended.set()
@@ -121,9 +179,19 @@ class Stream:
                 return True
         return False
 
+    def _read_response(self) -> bytes | None:
+        """Return None at the end of the stream. The status OK proves that no message of a call was lost."""
+        while (payload := next(self._call, None)) is None:
+            with self._lock:
+                if not (self._successor and self._is_move_accepted):
+                    return None
+                self._successor.activate()
+                self._call, self._successor, self._is_move_accepted = self._successor.call, None, False
+        return bytes(payload)
+
     def _read_responses(self) -> None:
         try:
-            while self._wait_for_room() and (payload := next(self._call, None)) is not None:
+            while self._wait_for_room() and (payload := self._read_response()) is not None:
                 self._identity.check_response(self.address, self._call)
                 self._identity.advance_position(StreamPosition.FromString(payload).position)
                 self.response_count += 1
@@ -268,6 +336,7 @@ class StreamSet:
         response_count = silent_tick_count = 0
         route_check_time = time.monotonic() + _DIRECT_ROUTE_CHECK_INTERVAL_S
         while not stream.ended.wait(TICK_S):
+            stream.move_if_requested()
             if stream.response_count != response_count or not stream.has_room.is_set():
                 response_count, silent_tick_count = stream.response_count, 0
                 watchdog.record_response()

@@ -27,6 +27,7 @@ import dev.factd.protocol.WriteRequest;
 import dev.factd.server.security.AddTokenCommand;
 import dev.factd.worker.Worker;
 import io.grpc.CallOptions;
+import io.grpc.Status;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -219,6 +220,19 @@ final class ScopedTokenTest {
       assertThat(sendResult(otherStream, request)).isEqualTo(Outcome.OUTCOME_TOKEN_SUPERSEDED);
       assertThat(admin.lookup("quote/leased").getStatus()).isEqualTo(FactStatus.FACT_STATUS_STALE);
       assertThat(sendResult(ownerStream, request)).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  @Test
+  void workerResumesNoSessionOfAnotherFunction() throws Exception {
+    WorkRequest.Builder request = WorkRequest.newBuilder();
+    request.getResumeBuilder().setSessionSecret(1).addFunctionsBuilder().setFunction("quote");
+    try (RawClient other = new RawClient(cluster, "worker-banner")) {
+      RawClient.Call call =
+          other.startCall(
+              "factd.v1.Factd/Work", CallOptions.DEFAULT, List.of(request.build().toByteString()));
+
+      assertThat(call.status().get().getCode()).isEqualTo(Status.Code.PERMISSION_DENIED);
     }
   }
 

@@ -11,6 +11,7 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
 import io.grpc.Status;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final int RESULT_OVERHEAD_BYTES = 64;
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private record BatchKey(int shard, long term) {}
 
@@ -33,6 +35,7 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   int leaseCount;
 
   private final Dispatcher dispatcher;
+  private final WorkerHello hello;
   private final List<Task> unsentResults = new ArrayList<>();
   private final WorkRequest.Builder unsentRequest = WorkRequest.newBuilder();
   private int unsentBytes;
@@ -47,7 +50,8 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   WorkStream(Dispatcher dispatcher, NodeConnection node, WorkerHello hello, int slotCount) {
     super(node, FactdGrpc.getWorkMethod(), WorkRequest.newBuilder().setIsProbe(true).build());
     this.dispatcher = dispatcher;
-    unsentRequest.setHello(hello).setSlotCount(slotCount);
+    this.hello = hello.toBuilder().setSessionSecret(RANDOM.nextLong() | 1).build();
+    unsentRequest.setHello(this.hello).setSlotCount(slotCount);
     sendMessage();
   }
 
@@ -115,7 +119,15 @@ final class WorkStream extends NodeStream<WorkRequest, WorkResponse> {
   }
 
   @Override
+  protected WorkRequest createResumeRequest() {
+    return WorkRequest.newBuilder().setResume(hello).build();
+  }
+
+  @Override
   protected void onResponse(WorkResponse response) {
+    if (response.getIsMoved()) {
+      drainCurrentCall();
+    }
     progressNanos = System.nanoTime();
     unansweredCount -= response.getReadsCount();
     response.getOutcomesList().forEach(batch -> unansweredCount -= batch.getCountersCount());

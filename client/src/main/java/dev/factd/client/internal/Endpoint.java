@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,6 +151,12 @@ final class Endpoint {
             return tracer;
           }
         });
+  }
+
+  /** Returns whether the present connection still takes new calls, at any later time. */
+  BooleanSupplier watchConnection() {
+    ManagedChannel watchedChannel = requireNonNull(channel);
+    return () -> !watchedChannel.isShutdown();
   }
 
   /** Returns a channel whose calls node {@code targetId} serves. Call it only while connected. */

@@ -162,6 +162,7 @@ public final class NodeConnection {
   /** Cancels the streams that have stopped making progress. Call it at each tick. */
   void checkStreams() {
     streamTimeout.tick();
+    moveStreams();
     boolean hasExpired = false;
     for (NodeStream<?, ?> stream : streams) {
       hasExpired |=
@@ -280,7 +281,15 @@ public final class NodeConnection {
       health.recordReconnection(System.nanoTime());
     }
     hasConnected = true;
+    moveStreams();
     cluster.notifyChange();
+  }
+
+  private void moveStreams() {
+    Endpoint endpoint = route;
+    if (endpoint != null && endpoint.isConnected()) {
+      streams.forEach(stream -> stream.moveIfDraining(endpoint));
+    }
   }
 
   private boolean sendHealthProbe() {

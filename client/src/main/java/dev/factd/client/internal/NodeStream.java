@@ -5,6 +5,10 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bidirectional stream to one node. It is cancelled when it stops making progress, which unary
@@ -25,8 +29,16 @@ public abstract class NodeStream<Q, R extends Message> {
 
   private final NodeConnection node;
   private final Q probe;
-  private final String address;
-  private final ClientCall<Q, R> call;
+  private final MethodDescriptor<Q, R> method;
+  private StreamCall current;
+
+  /** The call that continues the stream when {@link #current} has ended with the status OK. */
+  private @Nullable StreamCall successor;
+
+  /** The requests for {@link #successor}. Null unless the node has accepted that call. */
+  private @Nullable List<Q> heldRequests;
+
+  private boolean isMoveRefused;
   private int silentTickCount;
   private int delayTickCount;
   private int uploadTickCount;
@@ -42,43 +54,130 @@ public abstract class NodeStream<Q, R extends Message> {
   protected NodeStream(NodeConnection node, MethodDescriptor<Q, R> method, Q probe) {
     this.probe = probe;
     this.node = node;
-    Endpoint endpoint = node.addStream(this);
-    address = endpoint.getAddress();
-    call =
-        endpoint
-            .getChannelTo(node.getId())
-            .newCall(method, endpoint.createCallOptions(this::recordReceivedBytes));
-    // Callbacks are later tasks of this thread, so none runs before the subclass is constructed.
-    call.start(
-        new ClientCall.Listener<R>() {
-          @Override
-          public void onMessage(R response) {
-            endpoint.recordResponse();
-            silentTickCount = 0;
-            if (response.equals(response.getDefaultInstanceForType())) {
-              onProbeResponse();
-            } else {
-              onResponse(response);
-            }
-            withheldCount++;
-            resumeReading();
-          }
+    this.method = method;
+    current = new StreamCall(node.addStream(this));
+    startReading();
+  }
 
-          @Override
-          public void onReady() {
-            onRequestsWritten();
-          }
+  /** One gRPC call. Only {@link #current} is read. */
+  private final class StreamCall extends ClientCall.Listener<R> {
+    private final Endpoint endpoint;
+    private final BooleanSupplier isConnectionUsable;
+    private final ClientCall<Q, R> call;
+    private boolean isHalfClosed;
 
-          @Override
-          public void onClose(Status status, Metadata trailers) {
-            isOpen = false;
-            isWritable = false;
-            node.removeStream(NodeStream.this);
-            onEnd(Statuses.addContext(endpoint.getAddress(), status));
-          }
-        },
-        new Metadata());
-    call.request(Math.max(1, node.getReceiveBufferBytes() / BUFFER_BYTES_PER_RESPONSE));
+    StreamCall(Endpoint endpoint) {
+      this.endpoint = endpoint;
+      isConnectionUsable = endpoint.watchConnection();
+      call =
+          endpoint
+              .getChannelTo(node.getId())
+              .newCall(method, endpoint.createCallOptions(NodeStream.this::recordReceivedBytes));
+      // Callbacks are later tasks of this thread, so none runs before the subclass is constructed.
+      call.start(this, new Metadata());
+    }
+
+    void halfClose() {
+      if (!isHalfClosed) {
+        isHalfClosed = true;
+        call.halfClose();
+      }
+    }
+
+    @Override
+    public void onMessage(R response) {
+      if (!equals(current)) {
+        return;
+      }
+      endpoint.recordResponse();
+      silentTickCount = 0;
+      if (response.equals(response.getDefaultInstanceForType())) {
+        onProbeResponse();
+      } else {
+        onResponse(response);
+      }
+      withheldCount++;
+      resumeReading();
+    }
+
+    @Override
+    public void onReady() {
+      if (equals(current)) {
+        onRequestsWritten();
+      }
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      StreamCall next = successor;
+      if (equals(next)) {
+        successor = null;
+        isMoveRefused = status.getCode() != Status.Code.UNAVAILABLE;
+      } else if (equals(current) && next != null && heldRequests != null && status.isOk()) {
+        finishMove(next, heldRequests);
+      } else if (equals(current)) {
+        isOpen = false;
+        isWritable = false;
+        cancelSuccessor();
+        node.removeStream(NodeStream.this);
+        onEnd(Statuses.addContext(endpoint.getAddress(), status));
+      }
+    }
+  }
+
+  private void startReading() {
+    withheldCount = 0;
+    current.call.request(Math.max(1, node.getReceiveBufferBytes() / BUFFER_BYTES_PER_RESPONSE));
+  }
+
+  /** Returns the first request of a call that continues this stream, or null if none can. */
+  protected @Nullable Q createResumeRequest() {
+    return null;
+  }
+
+  /** After a GOAWAY, a proxy may close the connection, so this opens a call on {@code endpoint}. */
+  final void moveIfDraining(Endpoint endpoint) {
+    if (!isWritable
+        || isMoveRefused
+        || successor != null
+        || heldRequests != null
+        || current.isConnectionUsable.getAsBoolean()) {
+      return;
+    }
+    Q request = createResumeRequest();
+    if (request != null) {
+      successor = new StreamCall(endpoint);
+      successor.call.sendMessage(request);
+    }
+  }
+
+  /** Call it when the node has accepted the request of {@link #createResumeRequest}. */
+  protected final void drainCurrentCall() {
+    heldRequests = new ArrayList<>();
+    if (isWritable) {
+      current.halfClose();
+    }
+  }
+
+  /** The status OK proves that both sides have received every message of the previous call. */
+  private void finishMove(StreamCall next, List<Q> requests) {
+    current = next;
+    successor = null;
+    heldRequests = null;
+    startReading();
+    requests.forEach(next.call::sendMessage);
+    if (!isWritable) {
+      next.halfClose();
+    }
+  }
+
+  private void cancelSuccessor() {
+    StreamCall next = successor;
+    if (next != null) {
+      successor = null;
+      next.call.cancel("the stream that it would continue has ended", null);
+      next.call.request(Integer.MAX_VALUE);
+    }
   }
 
   private void recordReceivedBytes() {
@@ -100,7 +199,7 @@ public abstract class NodeStream<Q, R extends Message> {
 
   /** gRPC buffers, without a limit, the requests that the connection cannot take yet. */
   protected final boolean hasBufferedRequests() {
-    return !call.isReady();
+    return !current.call.isReady();
   }
 
   /** Called once, after the last response. */
@@ -118,7 +217,7 @@ public abstract class NodeStream<Q, R extends Message> {
 
   public final void resumeReading() {
     if (withheldCount > 0 && hasCapacity()) {
-      call.request(withheldCount);
+      current.call.request(withheldCount);
       withheldCount = 0;
     }
   }
@@ -143,7 +242,8 @@ public abstract class NodeStream<Q, R extends Message> {
       sendProbe();
     } else if (silentTickCount > timeoutTickCount + delayTickCount) {
       isWritable = false;
-      call.cancel("the stream has no response to a probe", null);
+      cancelSuccessor();
+      current.call.cancel("the stream has no response to a probe", null);
       return true;
     }
     return false;
@@ -155,7 +255,7 @@ public abstract class NodeStream<Q, R extends Message> {
 
   /** Returns the address of the connection that carries the stream. */
   public final String getAddress() {
-    return address;
+    return current.endpoint.getAddress();
   }
 
   /** Becomes false before {@link #onEnd} runs. Any thread may call it. */
@@ -170,8 +270,10 @@ public abstract class NodeStream<Q, R extends Message> {
 
   /** Sends a request, or discards it if the stream is closed. */
   public final void sendRequest(Q request) {
-    if (isWritable) {
-      call.sendMessage(request);
+    if (isWritable && heldRequests != null) {
+      heldRequests.add(request);
+    } else if (isWritable) {
+      current.call.sendMessage(request);
     }
   }
 
@@ -179,16 +281,17 @@ public abstract class NodeStream<Q, R extends Message> {
   public final void halfClose() {
     if (isWritable) {
       isWritable = false;
-      call.halfClose();
+      current.halfClose();
     }
   }
 
   public final void cancel() {
     isWritable = false;
-    call.cancel("closed by the client", null);
+    cancelSuccessor();
+    current.call.cancel("closed by the client", null);
     if (withheldCount > 0) {
       // Once the connection is lost, gRPC releases unread responses only by delivering them.
-      call.request(Integer.MAX_VALUE);
+      current.call.request(Integer.MAX_VALUE);
     }
   }
 }

@@ -415,6 +415,7 @@ public final class Node implements NodeApi {
                 member.getMemoryAdmission().getBudgets(),
                 definingReads,
                 member.getBarrier().getPacing(),
+                member::getFeatureLevel,
                 monitored));
   }
 

@@ -21,16 +21,19 @@ import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WorkResponse;
 import dev.factd.protocol.WorkerHello;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the messages of one worker's stream to this node's shard leaders. */
 final class WorkStream implements Session<WorkRequest> {
+  private static final int RESUME_FEATURE_LEVEL = 1;
 
   private final LocalShards shards;
   private final EventLoop loop;
   private final Sink<WorkResponse> sink;
   private final HeapBudgets budgets;
   private final Pacing pacing;
+  private final IntSupplier featureLevel;
   private final DefiningReads definingReads;
   private @Nullable WorkerSession session;
   private boolean isClosed;
@@ -41,9 +44,11 @@ final class WorkStream implements Session<WorkRequest> {
       HeapBudgets budgets,
       DefiningReads definingReads,
       Pacing pacing,
+      IntSupplier featureLevel,
       Sink<WorkResponse> sink) {
     this.definingReads = definingReads;
     this.pacing = pacing;
+    this.featureLevel = featureLevel;
     this.shards = shards;
     this.loop = loop;
     this.budgets = budgets;
@@ -56,6 +61,10 @@ final class WorkStream implements Session<WorkRequest> {
       return;
     }
     try {
+      if (request.hasResume()) {
+        resumeSession(request);
+        return;
+      }
       Requests.require(
           request.hasHello() == (session == null), "hello must be in the first message only");
       List<ResultList> batches = WorkRequests.readResults(request);
@@ -71,6 +80,17 @@ final class WorkStream implements Session<WorkRequest> {
       close();
       sink.fail(e);
     }
+  }
+
+  private void resumeSession(WorkRequest request) {
+    Requests.require(
+        session == null
+            && request.equals(WorkRequest.newBuilder().setResume(request.getResume()).build()),
+        "resume must be the only field of the first message");
+    Requests.require(
+        featureLevel.getAsInt() >= RESUME_FEATURE_LEVEL,
+        "resume needs feature level " + RESUME_FEATURE_LEVEL);
+    session = shards.getWorkerSessions().resumeSession(request.getResume(), sink);
   }
 
   private WorkerSession openSession(WorkerHello hello) {
@@ -97,7 +117,7 @@ final class WorkStream implements Session<WorkRequest> {
     }
     ShardReplica replica = shards.getReplica(batch.getShard());
     if (replica == null) {
-      sink.sendResponse(createRefusal(batch));
+      worker.sink.sendResponse(createRefusal(batch));
       return;
     }
     long amount = byteCount + 128;
@@ -122,7 +142,7 @@ final class WorkStream implements Session<WorkRequest> {
     WorkResponse refusal = createRefusal(batch);
     batch.dropValues();
     replica.runAsLeader(leader -> leader.getRepairs().discardResults(worker, batch));
-    sink.sendResponse(refusal);
+    worker.sink.sendResponse(refusal);
   }
 
   private static WorkResponse createRefusal(ResultList batch) {
@@ -165,7 +185,7 @@ final class WorkStream implements Session<WorkRequest> {
   public void close() {
     isClosed = true;
     WorkerSession worker = session;
-    if (worker != null && shards.getWorkerSessions().removeSession(worker)) {
+    if (worker != null && shards.getWorkerSessions().removeSession(worker, sink)) {
       shards.runOnLeaders(leader -> leader.getRepairs().removeWorker(worker));
     }
   }

@@ -3,12 +3,15 @@ package dev.factd.core.node;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.factd.core.api.RequestException;
+import dev.factd.core.api.Session;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.repair.worker.CrashBackoff;
 import dev.factd.core.repair.worker.WorkerSession;
 import dev.factd.protocol.ErrorCode;
 import dev.factd.protocol.FunctionOffer;
 import dev.factd.protocol.Limits;
+import dev.factd.protocol.WorkResponse;
+import dev.factd.protocol.WorkerHello;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -74,9 +77,24 @@ final class WorkerSessions {
     markReplacedSessions(session.hello.getWorkerId());
   }
 
-  /** Returns false if {@code session} was already removed. */
-  synchronized boolean removeSession(WorkerSession session) {
-    boolean isRemoved = sessions.remove(session);
+  /** Moves the session of {@code hello} to {@code sink}. Throws UNAVAILABLE if none is open. */
+  synchronized WorkerSession resumeSession(WorkerHello hello, Session.Sink<WorkResponse> sink) {
+    for (WorkerSession session : sessions) {
+      if (hello.getSessionSecret() != 0
+          && session.hello.getSessionSecret() == hello.getSessionSecret()
+          && session.hello.equals(hello)) {
+        session.sink.moveTo(sink);
+        return session;
+      }
+    }
+    throw new RequestException(
+        ErrorCode.ERROR_CODE_UNAVAILABLE,
+        "no open stream has the hello in resume, or its session_secret is 0");
+  }
+
+  /** Returns false if {@code session} was already removed, or has moved away from {@code sink}. */
+  synchronized boolean removeSession(WorkerSession session, Session.Sink<WorkResponse> sink) {
+    boolean isRemoved = session.sink.hasTarget(sink) && sessions.remove(session);
     if (isRemoved) {
       offerCount -= session.hello.getFunctionsCount();
       helloBytes -= session.hello.getSerializedSize();

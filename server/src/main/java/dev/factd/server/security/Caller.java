@@ -83,6 +83,7 @@ public final class Caller {
 
   void checkWork(WorkRequest request) {
     request.getHello().getFunctionsList().forEach(offer -> checkFunction(offer.getFunction()));
+    request.getResume().getFunctionsList().forEach(offer -> checkFunction(offer.getFunction()));
   }
 
   RequestException createKeyDenial(String key) {

@@ -56,6 +56,20 @@ final class ManualWorker {
     sendHeartbeats();
   }
 
+  /** Opens a stream whose first message has {@code hello} in {@code resume}. */
+  ManualWorker(TestCluster context, int nodeId, WorkerHello hello) {
+    this.context = context;
+    this.hello = hello;
+    stream =
+        new ClientStream<>(context.cluster, nodeId, NodeApi::openWorkSession, this::handleResponse);
+    stream.sendRequest(WorkRequest.newBuilder().setResume(hello).build());
+    sendHeartbeats();
+  }
+
+  WorkerHello getHello() {
+    return hello;
+  }
+
   /** Waits for a lease, and returns it when all its inputs have been read. */
   Job takeJob() {
     context.waitUntil(this::hasJob);

@@ -29,7 +29,7 @@ public final class WorkerSession {
   private static final long REFILL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   public final WorkerHello hello;
-  public final Session.Sink<WorkResponse> sink;
+  public final MovableSink sink;
 
   /** The same for all workers that offer the same function versions. */
   final long functionsHash;
@@ -54,7 +54,7 @@ public final class WorkerSession {
       long now) {
     this.batchIntervalNanos = batchIntervalNanos;
     this.hello = hello;
-    this.sink = sink;
+    this.sink = new MovableSink(sink);
     this.functionsHash =
         hello.getFunctionsList().stream()
             .mapToLong(
