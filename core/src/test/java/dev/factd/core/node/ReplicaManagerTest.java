@@ -42,7 +42,10 @@ class ReplicaManagerTest {
     EventLoop loop =
         Reflection.newProxy(
             EventLoop.class,
-            (_, _, arguments) -> {
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("getReplicaLoop")) {
+                return proxy;
+              }
               ((Runnable) arguments[0]).run();
               return null;
             });

@@ -14,7 +14,7 @@ class ReplicaStatusTest {
           (_, method, _) ->
               switch (method.getName()) {
                 case "getVotingTerm" -> 4L;
-                case "getAppliedIndex" -> 0L;
+                case "getAppliedIndex", "getCommitWaitSeconds" -> 0L;
                 default -> "";
               });
 
