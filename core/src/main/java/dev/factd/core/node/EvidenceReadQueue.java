@@ -37,7 +37,9 @@ final class EvidenceReadQueue {
     // A read has no client id. The reads of each magnitude share the capacity like one client.
     long sizeClass = Long.numberOfLeadingZeros(cost);
     queue.checkDelay(sizeClass, cost);
-    admission.checkReserve();
+    if (queue.hasBacklog(sizeClass)) {
+      admission.checkReserve();
+    }
     // The barrier comes first, so that the window need not cover its round trip.
     return calls.startAfterBarrier(
         () ->

@@ -64,6 +64,26 @@ class OverloadIsolationTest {
   }
 
   @Test
+  void lightReaderIsServedWhileAWriterFillsItsShareOfTheRequests() {
+    TestCluster context = startCluster(Long.MAX_VALUE);
+    HeapBudgetTest.setHeapBytes(context, 256 << 20);
+    IntStream.range(0, 3).forEach(id -> context.cluster.getNode(id).getDrive().startHang());
+    List<CompletableFuture<WriteResponse>> writes =
+        Stream.generate(() -> getApi(context, 1).write(createPuts("list/", 1, VALUE_BYTES)))
+            .limit(BACKLOG_WRITE_COUNT)
+            .toList();
+    assertThat(writes.getLast().exceptionNow()).hasMessageContaining("the client has a backlog");
+
+    GetRequest request =
+        GetRequest.newBuilder()
+            .addAllKeys(IntStream.range(0, 2_000).mapToObj(index -> "rate/" + index).toList())
+            .build();
+
+    assertThat(context.waitFor(getApi(context, 1).getEvidence(request)).getRecordsCount())
+        .isEqualTo(2_000);
+  }
+
+  @Test
   void backupRetainsLittleHeapUnderWritesOfNewKeys() {
     assertThat(measureBackupRetainedBytes("fee/")).isLessThan(8 << 20);
   }
