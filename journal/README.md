@@ -145,6 +145,7 @@ To understand the design, start with [sharding](sharding.md), [staleness detecti
 | [The index at the limits](index-at-the-limits.md) | How do new and restarted leaders find stale facts at full size? |
 | [Storms beside writes](storms-beside-writes.md), [remote inputs](remote-inputs.md) | What does a repair cost beside 100,000 writes a second? |
 | [Saturation](saturation.md), [failover under overload](overload-failover.md) | What delays storms, failovers and restarts when the CPU is saturated? |
+| [The budget of a task](task-budget.md) | How is a long task on a loop detected? |
 | [Cost of the fixes](cost-of-fixes.md) | Did the bug fixes since 0.6.0 cost speed? |
 | [Isolated gains](isolated-gains.md) | What did changes that landed together gain alone? |
 | [The bottleneck at each size](scale.md) | What stopped larger clusters? |

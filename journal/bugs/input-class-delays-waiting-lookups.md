@@ -20,6 +20,9 @@ That explanation fits the runs, but was not traced. The slowest hits began in a 
 
 **Fix.** The last design, which keeps a storm's share beside a backlog of small changes. It was timed with a fixed weight of 3 against 4. The committed one has that weight only for requested facts, so both earlier shares remain.
 
+With all fixes up to `9f0be505`, a new seed (4417) and three alternating runs against `ef6abe49`, the first storm had 227, 194 and 160 ms against 334, 157 and 142. The second had 106, 107 and 110 against 126, 116 and 79.
+The host withheld 42, 29 and 1 s against 69, 36 and 8 s. So the quiet runs are still somewhat slower, as the [read-ahead and the search](../saturation.md#all-changes-together) were before.
+
 **Cost.** Requested facts no longer overtake other storms. The change was not run at full size.
 
 **Test.** `RepairPolicyTest.requestedFactsComeFirstInTheirStormInOrderOfDepth`, which replaces the test of the deleted class.
