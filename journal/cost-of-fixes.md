@@ -49,3 +49,15 @@ in both builds, which favors `95e03065`, because it ran second in each pair.
 
 **Not measured:** single and bulk writes without facts (`experiments/evidence/measure_writes.py`), faults, churn, many small clients,
 TLS, the connectors, an upgraded cluster before `upgrade finalize`, and commits after `95e03065`.
+
+## The fixes of outages, memory and long tasks
+
+`d9d59a16` against `0f39cc48`, three alternating runs of `bench --peak --peak-phase 5s --seed 4417` on 32 cores. The host withheld 57 s from the first run of the old build, and about 1 s from the others. No run had a violation or an election.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Peak lookups/s, millions | 5.79 / 9.10 / 8.98 | 8.59 / 9.08 / 9.14 |
+| Peak commits/s, thousands | 243 / 371 / 352 | 380 / 378 / 379 |
+| Peak single-key writes/s, thousands | 61 / 117 / 105 | 97 / 98 / 127 |
+
+The writes vary too much to rule out a cost of a tenth. [Ordinary traffic](bugs/input-class-delays-waiting-lookups.md) was timed against an earlier build. Batched puts, the connectors and the full size were not timed.
