@@ -13,6 +13,9 @@ A reservation is in the memory of the node that will stop. The stop thus ends it
 The first fix tolerated UNIMPLEMENTED from a node of 0.6.0, but the client turns that status into UNAVAILABLE, so the command failed in a rolling upgrade.
 An independent tester (a model) found that. The command now skips a node whose status shows that release.
 
+`CanStopTest` then failed once in CI, about a second after its fault. It waited for a log line that a node also writes when it uses a relay just after its start, so it probably asked before any node had noticed the fault.
+That run's logs were not kept. The test now waits for the status. The status also lists a silent link while no relay answers, since routing is direct then.
+
 **Rejected.** A reservation in the layout. It needs a new log entry, a release after the restart, and a root leader.
 
 **Cost.** An approval without a stop blocks the approval of other nodes for 60 s; `--dry-run` reserves nothing. Two simultaneous callers may both be refused.

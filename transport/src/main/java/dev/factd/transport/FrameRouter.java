@@ -125,7 +125,7 @@ final class FrameRouter implements RouteTable.Links {
   List<Integer> listRelayedNodeIds() {
     return StreamSupport.stream(peers.getPeers().spliterator(), false)
         .map(Peer::getNodeId)
-        .filter(id -> routes.getNextHop(id) != id)
+        .filter(routes::needsRelay)
         .sorted()
         .toList();
   }

@@ -119,6 +119,12 @@ public final class RouteTable {
     return Math.min(JITTER_FACTOR * links.getJitterTicks(nodeId), MAX_JITTER_MARGIN_TICKS);
   }
 
+  /** Also true while no relay answers, as during its pause, although routing is then direct. */
+  synchronized boolean needsRelay(int targetId) {
+    Route route = getRoute(targetId);
+    return route.isRelayed() || route.unansweredTickCount >= PROBING_TICKS;
+  }
+
   /** Call for each message that arrives on the direct link from {@code senderId}. */
   public void recordDirectMessage(int senderId) {
     getRoute(senderId).hasReceived = true;

@@ -56,6 +56,21 @@ final class RouteTableTest {
   }
 
   @Test
+  void brokenLinkNeedsARelayAlsoWhileNoneAnswers() {
+    isLinkBroken = (senderId, receiverId) -> senderId + receiverId == 1;
+    runTicks(10);
+    isLinkBroken = (_, _) -> true;
+    runTicks(50);
+    assertThat(tables.get(0).getNextHop(1)).isEqualTo(1);
+    assertThat(tables.get(0).needsRelay(1)).isTrue();
+
+    isLinkBroken = (_, _) -> false;
+    runTicks(25);
+
+    assertThat(tables.get(0).needsRelay(1)).isFalse();
+  }
+
+  @Test
   void peerBehindABrokenLinkIsNeverSilent() {
     isLinkBroken = (senderId, receiverId) -> senderId + receiverId == 1;
 

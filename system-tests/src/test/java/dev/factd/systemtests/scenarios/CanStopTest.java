@@ -23,12 +23,12 @@ class CanStopTest {
   void onlyNodeThatConnectsTheOtherTwoIsRefused(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3, "--shards=1")) {
       LocalNode node = cluster.getProcesses().getNode(1);
+      // A node can use a relay for a second after its start.
+      waitUntil("node 1 uses no relay", () -> hasRelayedNodes(node, List.of()));
       node.setUnreachablePeers(List.of(2));
       cluster.getProcesses().getNode(2).setUnreachablePeers(List.of(1));
       // A node probes only the routes that it uses.
-      waitUntil(
-          "node 1 uses the relay",
-          () -> Files.readString(node.getLogFile()).contains("relaying through node 0"));
+      waitUntil("node 1 uses the relay", () -> hasRelayedNodes(node, List.of(2)));
 
       boolean isApproved = isEverApproved(cluster, "0");
 
@@ -68,6 +68,12 @@ class CanStopTest {
 
       assertThat(isApproved).as("approval of nodes 3 and 4").isFalse();
     }
+  }
+
+  private static boolean hasRelayedNodes(LocalNode node, List<Integer> nodeIds) {
+    return node.fetchStatus()
+        .filter(status -> status.getRelayedNodesList().equals(nodeIds))
+        .isPresent();
   }
 
   /** The open of a FIFO blocks, so the split stays pending as during a long copy. */
