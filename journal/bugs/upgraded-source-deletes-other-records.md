@@ -13,3 +13,5 @@ The oids alone would miss a changed key template. A list of prefixes that `sourc
 
 **Tests.** `SourceOwnershipTest.upgradeReplacesNoRecordsOfANewPrefix` and `listOfPrefixesWithoutAStateReplacesNoRecords`. `stateOfAnEarlierReleaseKeepsItsPrefixesAndCausesASnapshot` now stores a real hash in place of an arbitrary one.
 One run with the source of 0.6.0 also covered partitions, a domain, an enum, a composite type and two mappings of one table.
+
+**A changed test.** `PostgresSourceTest.instanceThatStartsAfterTheStateWasLostFencesAnOlderOne` imitated a restore by deleting only the state. The new instance now rightly refuses the rows that it does not own, so the test deletes them too. Its assertions are unchanged.

@@ -580,6 +580,8 @@ class PostgresSourceTest extends SourceFixture {
       waitForSource();
       older.pause();
       client.delete(SystemKeys.getSourceStateKey(name));
+      // A restore from before the state has no rows either. A source would not own them.
+      readEvidence().keySet().forEach(key -> client.delete(name + "/" + key));
 
       try (var _ = startSource(AMOUNT_TABLE)) {
         older.resume();
