@@ -24,4 +24,7 @@ No throughput was measured.
 
 **Limits.** Nodes refuse a move below feature level 1, and the worker then stays on its stream. A grace period that ends before the move still ends the leases, as when a Python function holds the GIL for all of it.
 
+**A regression.** An independent tester (a model) found that a Python function which held the GIL for 6% of `lease_s` at a time lost its lease three to four times as often, without any proxy.
+The worker now starts no move within a second after its timers have paused for 3% of `lease_s`, and a move counts as a heartbeat. Such a function is not protected from a proxy. Of 24 such runs, 20 had been lost against 5 without moves; two comparisons now gave 9 against 3 and 7 against 5, and one of equal builds 11 against 8.
+
 **Tests.** `test_run_outlasts_the_grace_period_of_a_goaway`, `LeaseAfterReconnectTest`, `ScopedTokenTest.workerResumesNoSessionOfAnotherFunction`.

@@ -41,6 +41,9 @@ _RELEASE_TIMEOUT_S = 1
 # gRPC does not report a GOAWAY, after which a proxy may close the connection. A new call uses a new connection then,
 # so the stream of a longer run moves to a new call at this interval.
 _MOVE_INTERVAL_S = 1
+# A move sends no heartbeat until it has had the GIL many times. So none starts after the timers have paused for this
+# part of the lease duration.
+_MAX_PAUSE_FRACTION = 0.03
 _LEASE_ENDED = ReadResponse()
 
 # The shard, the term and the counter.
@@ -110,6 +113,8 @@ class Dispatcher:
         self._running_tasks: set[Task] = set()
         self._finished_tasks: deque[tuple[Task, Result]] = deque()
         self._progress_time = 0.0
+        self._timer_time = 0.0
+        self._pause_end_time = 0.0
         self._is_stalled = False
         self._is_draining = False
 
@@ -232,6 +237,9 @@ class Dispatcher:
         """Send the delayed results, the starts of runs and the heartbeats, and return the running tasks."""
         with self._lock:
             now = time.monotonic()
+            if now - self._timer_time > _MAX_PAUSE_FRACTION * self._hello.lease_ms / 1000:
+                self._pause_end_time = now
+            self._timer_time = now
             self._send_results()
             is_full = len(self._running_tasks) == self._slot_count
             if is_full and any(self._queues) and now - self._progress_time > _MAX_STALL_S:
@@ -245,7 +253,8 @@ class Dispatcher:
                 if task.start_time > 0 and not task.is_start_reported and not task.has_ended:
                     task.is_start_reported = True
                     task.connection.request.starts.add(shard=task.shard, term=task.term, counter=task.lease.counter)
-                if task.start_time > 0 and now - max(task.start_time, task.connection.moved_time) > _MOVE_INTERVAL_S:
+                interval_start_time = max(task.start_time, task.connection.moved_time, self._pause_end_time)
+                if task.start_time > 0 and now - interval_start_time > _MOVE_INTERVAL_S:
                     task.connection.moved_time = now
                     task.connection.stream.resume_request = WorkRequest(resume=task.connection.hello)
             for connection in self._connections.values():

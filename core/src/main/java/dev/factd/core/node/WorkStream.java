@@ -91,6 +91,7 @@ final class WorkStream implements Session<WorkRequest> {
         featureLevel.getAsInt() >= RESUME_FEATURE_LEVEL,
         "resume needs feature level " + RESUME_FEATURE_LEVEL);
     session = shards.getWorkerSessions().resumeSession(request.getResume(), sink);
+    session.recordMessage(loop.getNanoTime());
   }
 
   private WorkerSession openSession(WorkerHello hello) {
