@@ -29,6 +29,7 @@ from harness import TIMEOUT_S, wait_until
 class RecordingStream:
     def __init__(self) -> None:
         self.requests: SimpleQueue[WorkRequest] = SimpleQueue()
+        self.resume_request: WorkRequest | None = None
 
     def send_request(self, request: WorkRequest) -> None:
         self.requests.put(request)
@@ -38,7 +39,7 @@ class RecordingStream:
 
 
 def take_lease(lease: Lease) -> tuple[Dispatcher, RecordingStream, Task]:
-    dispatcher, stream = Dispatcher(WorkerHello(), 1, Termination("worker")), RecordingStream()
+    dispatcher, stream = Dispatcher(WorkerHello(lease_ms=10_000), 1, Termination("worker")), RecordingStream()
     dispatcher.on_open(cast(Stream, stream))
     assert stream.requests.get_nowait().HasField("hello")
     grant = WorkResponse(leases=[LeaseBatch(shard=2, term=3, leases=[lease])])
@@ -59,6 +60,23 @@ def test_timeout_starts_with_the_run() -> None:
     assert task.has_timed_out(1, time.monotonic() + 2)
     wait_until(lambda: dispatcher.run_timers() == [task] and not stream.requests.empty())
     assert list(stream.requests.get_nowait().starts) == [RunStart(shard=2, term=3, counter=7)]
+
+
+@pytest.mark.parametrize(("timer_interval_s", "is_moved"), [(0.1, True), (0.5, False)])
+def test_long_run_moves_its_stream_unless_the_timers_pause(
+    monkeypatch: pytest.MonkeyPatch, timer_interval_s: float, is_moved: bool
+) -> None:
+    clock = MagicMock()
+    clock.monotonic.return_value = 100.0
+    monkeypatch.setattr("factd._dispatcher.time", clock)
+    dispatcher, stream, task = take_lease(Lease(counter=7))
+    dispatcher.start_run(task)
+
+    for _ in range(30):
+        clock.monotonic.return_value += timer_interval_s
+        dispatcher.run_timers()
+
+    assert (stream.resume_request is not None) == is_moved
 
 
 def test_promotion_of_a_running_task_formats_no_lease() -> None:

@@ -27,4 +27,4 @@ No throughput was measured.
 **A regression.** An independent tester (a model) found that a Python function which held the GIL for 6% of `lease_s` at a time lost its lease three to four times as often, without any proxy.
 The worker now starts no move within a second after its timers have paused for 3% of `lease_s`, and a move counts as a heartbeat. Such a function is not protected from a proxy. Of 24 such runs, 20 had been lost against 5 without moves; two comparisons now gave 9 against 3 and 7 against 5, and one of equal builds 11 against 8.
 
-**Tests.** `test_run_outlasts_the_grace_period_of_a_goaway`, `LeaseAfterReconnectTest`, `ScopedTokenTest.workerResumesNoSessionOfAnotherFunction`.
+**Tests.** `test_run_outlasts_the_grace_period_of_a_goaway`, `test_long_run_moves_its_stream_unless_the_timers_pause`, `LeaseAfterReconnectTest`, `ScopedTokenTest.workerResumesNoSessionOfAnotherFunction`.
