@@ -27,4 +27,8 @@ No throughput was measured.
 **A regression.** An independent tester (a model) found that a Python function which held the GIL for 6% of `lease_s` at a time lost its lease three to four times as often, without any proxy.
 The worker now starts no move within a second after its timers have paused for 3% of `lease_s`, and a move counts as a heartbeat. Such a function is not protected from a proxy. Of 24 such runs, 20 had been lost against 5 without moves; two comparisons now gave 9 against 3 and 7 against 5, and one of equal builds 11 against 8.
 
+**Still open:** 0.6.0 promised that a `lease_s` above the longest hold suffices, and never kept that for repeated holds. grpcio takes the GIL several times for each message, and each time waits for one hold.
+Only a heartbeat without the GIL can keep it. HTTP/2 pings from gRPC's own threads were rejected on paper: a proxy does not forward them, and a process that is stuck with the GIL would keep its unstarted leases for ever.
+`test_lease_outlasts_shorter_holds_of_the_gil` is expected to fail.
+
 **Tests.** `test_run_outlasts_the_grace_period_of_a_goaway`, `test_long_run_moves_its_stream_unless_the_timers_pause`, `LeaseAfterReconnectTest`, `ScopedTokenTest.workerResumesNoSessionOfAnotherFunction`.

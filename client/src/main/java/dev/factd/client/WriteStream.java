@@ -231,7 +231,7 @@ final class WriteStream extends NodeStream<WriteRequests, WriteResponses> {
       }
       case WRITE_OUTCOME_HASH_COLLISION ->
           createRejection(
-              "key '%s' has the same 64-bit hash as another stored key"
+              "key '%s' has the same 62-bit hash as another stored key"
                   .formatted(
                       write.request.hasStage()
                           ? "#" + response.getFailedIndex()

@@ -14,9 +14,11 @@ import org.junit.jupiter.api.Test;
 
 class KnownIssuesTest {
   private static final Path CHECKOUT = Path.of("..");
-  private static final Pattern DOCUMENTED_TEST = Pattern.compile("`(\\w+Test\\.\\w+)`");
+  private static final Pattern DOCUMENTED_TEST = Pattern.compile("`(\\w+Test\\.\\w+|test_\\w+)`");
   private static final Pattern EXPECTED_FAILURE =
       Pattern.compile("(?ms)^ *@ExpectedToFail\\b.*?^ *void (\\w+)\\(");
+  private static final Pattern EXPECTED_PYTHON_FAILURE =
+      Pattern.compile("(?ms)^@pytest\\.mark\\.xfail\\b.*?^def (\\w+)\\(");
 
   @Test
   void pageNamesExactlyTheTestsThatAreExpectedToFail() throws IOException {
@@ -26,13 +28,13 @@ class KnownIssuesTest {
     assertThat(documentedTests).containsExactlyInAnyOrderElementsOf(findExpectedFailures());
   }
 
-  /** Returns each test of any module that has the annotation, as {@code Class.method}. */
+  /** Returns a Java test as {@code Class.method}, and a Python test as its function's name. */
   private static List<String> findExpectedFailures() throws IOException {
     List<String> testNames = new ArrayList<>();
     try (DirectoryStream<Path> modules =
         Files.newDirectoryStream(CHECKOUT, path -> Files.isDirectory(path.resolve("src/test")))) {
       for (Path module : modules) {
-        for (Path file : findJavaFiles(module.resolve("src/test"))) {
+        for (Path file : findFiles(module.resolve("src/test"), ".java")) {
           String className = file.getFileName().toString().replace(".java", "");
           for (String method : findMatches(EXPECTED_FAILURE, file)) {
             testNames.add(className + "." + method);
@@ -40,12 +42,15 @@ class KnownIssuesTest {
         }
       }
     }
+    for (Path file : findFiles(CHECKOUT.resolve("conformance"), ".py")) {
+      testNames.addAll(findMatches(EXPECTED_PYTHON_FAILURE, file));
+    }
     return testNames;
   }
 
-  private static List<Path> findJavaFiles(Path directory) throws IOException {
+  private static List<Path> findFiles(Path directory, String extension) throws IOException {
     try (Stream<Path> files = Files.walk(directory)) {
-      return files.filter(file -> file.toString().endsWith(".java")).toList();
+      return files.filter(file -> file.toString().endsWith(extension)).toList();
     }
   }
 

@@ -290,7 +290,7 @@ final class ClientWrites {
                   ErrorCode.ERROR_CODE_OUTCOME_UNKNOWN,
                   error != null
                       ? "no shard leader confirmed the redefinition in time"
-                      : "key '%s' has the same 64-bit hash as a fact that was defined during the write"
+                      : "key '%s' has the same 62-bit hash as a fact that was defined during the write"
                           .formatted(collisions.getFirst()));
             });
   }

@@ -212,7 +212,7 @@ class HashCollisionTest {
     context.runFor(100);
     context.healNetwork();
 
-    assertThatThrownBy(() -> context.waitFor(response)).hasMessageContaining("same 64-bit hash");
+    assertThatThrownBy(() -> context.waitFor(response)).hasMessageContaining("same 62-bit hash");
   }
 
   private static WriteRequest.Builder createRedefinition() {
