@@ -8,6 +8,7 @@ its writes, workers and lookup rate, with a sixteenth of the data and no faults.
 1. **What is the servers' kernel time, and why do their threads wait in run queues while a third of the machine is idle?** The first table had only Java samples.
 2. **Do the changes that gain on one machine shorten storms on 24, and what is the next limit?** Old and new builds run in turn on the same machines, because the hosts' stolen time differs between clusters.
 3. **Where does the time go at full size after the changes?**
+4. **Does the full size still fit and converge with the later fixes?** They added memory reserves, budgets for streams and relays, and rules for silent disks, and changed the order of repairs. Only this workload has 51 million replicas on a node, and relays under load.
 
 The machines are those of [the first table](time-breakdown.md#the-run). The old build is `ef6abe49`, which is 0.6.0 with the bug fixes that followed it. No run had a violation or a missing notice.
 
