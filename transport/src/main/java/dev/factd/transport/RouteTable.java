@@ -119,10 +119,14 @@ public final class RouteTable {
     return Math.min(JITTER_FACTOR * links.getJitterTicks(nodeId), MAX_JITTER_MARGIN_TICKS);
   }
 
-  /** Also true while no relay answers, as during its pause, although routing is then direct. */
+  /**
+   * Also true while no relay answers, as during its pause, although routing is then direct. False
+   * once the probes have ended, because the peer may have recovered since.
+   */
   synchronized boolean needsRelay(int targetId) {
     Route route = getRoute(targetId);
-    return route.isRelayed() || route.unansweredTickCount >= PROBING_TICKS;
+    return route.isRelayed()
+        || (route.remainingProbingTicks > 0 && route.unansweredTickCount >= PROBING_TICKS);
   }
 
   /** Call for each message that arrives on the direct link from {@code senderId}. */

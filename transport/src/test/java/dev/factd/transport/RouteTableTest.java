@@ -71,6 +71,20 @@ final class RouteTableTest {
   }
 
   @Test
+  void peerThatRecoversWhileItsRouteIsUnusedNeedsNoRelay() {
+    isLinkBroken = (senderId, _) -> senderId == 1;
+    runTicks(50);
+
+    for (int tick = 0; tick < 25; tick++) {
+      tables.get(0).tick();
+    }
+    deliveries.clear();
+    isLinkBroken = (_, _) -> false;
+
+    assertThat(tables.get(0).needsRelay(1)).isFalse();
+  }
+
+  @Test
   void peerBehindABrokenLinkIsNeverSilent() {
     isLinkBroken = (senderId, receiverId) -> senderId + receiverId == 1;
 
