@@ -156,7 +156,11 @@ final class Problems {
     groupsByDetail.forEach(
         (detail, groups) ->
             problems.add(node + " is recovering in " + String.join(", ", groups) + ": " + detail));
-    if (groupsByDetail.isEmpty() && !status.getIsReady()) {
+    if (status.getHasOverdueRecord()) {
+      problems.add(
+          node
+              + " refuses reads until the root group commits the expiry of a record whose time to live has ended.");
+    } else if (groupsByDetail.isEmpty() && !status.getIsReady()) {
       problems.add(
           node + " is not ready: it is catching up, or reaches no majority of root voters.");
     }

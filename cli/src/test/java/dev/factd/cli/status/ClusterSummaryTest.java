@@ -70,6 +70,15 @@ class ClusterSummaryTest {
   }
 
   @Test
+  void overdueRecordIsNamedAsTheCauseOfAnUnreadyNode() throws IOException {
+    String status = "has_overdue_record: true root { is_leader: true }";
+    assertThat(Problems.findProblems(new ClusterSummary(List.of(parseReport(0, status)))))
+        .singleElement()
+        .asString()
+        .startsWith("Node 0 refuses reads until the root group commits the expiry");
+  }
+
+  @Test
   void twoRootLeadersAreAProblem() throws IOException {
     ClusterSummary summary =
         new ClusterSummary(List.of(parseReport(0, ROOT_LEADER), parseReport(2, ROOT_LEADER)));

@@ -134,10 +134,13 @@ final class StatusReader {
     return collectShardStatuses()
         .thenApplyAsync(
             shards -> {
+              // Heartbeats omit this: the node still votes, and counts for placement.
+              boolean hasOverdueRecord = member.root.hasOverdueRecord();
               NodeStatus.Builder status =
                   NodeStatus.newBuilder()
                       .setTopology(buildTopology())
-                      .setIsReady(member.isReady())
+                      .setIsReady(member.isReady() && !hasOverdueRecord)
+                      .setHasOverdueRecord(hasOverdueRecord)
                       .setIsStopReserved(stopReservations.isReserved(member.loop.getNanoTime()))
                       .addAllRelayedNodes(environment.listRelayedNodeIds())
                       .setRelease(Release.VERSION)

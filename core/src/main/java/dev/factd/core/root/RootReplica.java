@@ -219,7 +219,8 @@ public final class RootReplica implements StateMachine {
     return isCaughtUp && startupExpiry.isComplete();
   }
 
-  boolean hasOverdueRecord() {
+  /** See {@link OverdueRecords}. */
+  public boolean hasOverdueRecord() {
     return overdueRecords.hasOverdueRecord(loop.getNanoTime());
   }
 

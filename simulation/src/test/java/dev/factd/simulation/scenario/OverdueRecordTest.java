@@ -30,6 +30,24 @@ class OverdueRecordTest {
   }
 
   @SeededTest
+  void nodeIsNotReadyUntilTheOverdueRecordHasExpired(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.waitUntilReady(2);
+      commitQuote(context, TTL_MILLIS);
+      hangTwoDisks(context);
+      context.runFor(TTL_MILLIS + MAX_OVERDUE_MILLIS);
+
+      assertThat(context.getStatus(2).getIsReady()).isFalse();
+      assertThat(context.getStatus(2).getHasOverdueRecord()).isTrue();
+
+      List.of(0, 1).forEach(nodeId -> context.cluster.getNode(nodeId).getDrive().endHang());
+      context.waitUntilReady(2);
+      assertThat(context.lookupFact(2, "quote").getStatus())
+          .isEqualTo(FactStatus.FACT_STATUS_STALE);
+    }
+  }
+
+  @SeededTest
   void lookupsContinueWhileMostDisksHangIfNoRecordIsDue(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       commitQuote(context, 3_600_000);
@@ -37,6 +55,7 @@ class OverdueRecordTest {
       context.runFor(TTL_MILLIS);
 
       assertThat(countValidLookups(context, 5_000, 100)).isEqualTo(50);
+      assertThat(context.getStatus(2).getIsReady()).isTrue();
     }
   }
 
