@@ -16,6 +16,6 @@
 
 **Rejected.** A takeover from a joint configuration whose old voters are the two. The other voter may have committed that entry, and sent the final one only to the partner. Those two are then a quorum without the survivor.
 
-**Cost.** The shard is down for 10 s after the first entry that hangs. It stays down if the hung voter is the leader, has begun the promotion, and is killed within those 10 s.
+**Cost.** The shard is down for 10 s after the first entry that hangs. A hung leader [keeps its promotion to itself](hung-leader-spreads-promotion.md).
 
 **Tests.** `BlockedTakeoverTest`.

@@ -63,6 +63,11 @@ final class Leader {
         .hasMajority(id -> id == nodeId ? includesLeader : matchesReplicator(id, filter));
   }
 
+  boolean hasOtherVoter(Predicate<Replicator> filter) {
+    return state.getMembership().listAllVoters().stream()
+        .anyMatch(id -> matchesReplicator(id, filter));
+  }
+
   private boolean matchesReplicator(int memberId, Predicate<Replicator> filter) {
     Replicator replicator = replicators.get(memberId);
     return replicator != null && filter.test(replicator);
@@ -92,6 +97,19 @@ final class Leader {
   boolean mayWithdrawChange() {
     return !state.getMembership().previousVoters().isEmpty()
         && log.configurations.getLastIndex() > termStartIndex;
+  }
+
+  /**
+   * Returns the last index that members may get. A joint configuration permits no takeover, so the
+   * leader of two voters sends it only once it is durable here. It cannot commit earlier anyway.
+   */
+  long getLastSendableIndex() {
+    long changeIndex = log.configurations.getLastIndex();
+    return state.getMembership().previousVoters().size() == 2
+            && mayWithdrawChange()
+            && log.getDurableIndex() < changeIndex
+        ? changeIndex - 1
+        : log.getLastIndex();
   }
 
   /** Returns to the previous voters. Requires {@link #mayWithdrawChange}. */

@@ -18,6 +18,9 @@ final class LeadershipMonitor {
   /** The timeouts that one of two voters waits for a takeover before it campaigns again. */
   private static final int TAKEOVER_TIMEOUT_COUNT = 3;
 
+  /** This group grants the takeovers, so it has none itself. */
+  private static final int ROOT_GROUP_ID = 0;
+
   private final RaftState state;
   private final Timers timers;
   private final Election election;
@@ -116,6 +119,8 @@ final class LeadershipMonitor {
       state.becomeFollower();
     } else if (!leader.hasMajority(
             true, member -> member.isResponsive() && !member.isLosingEntries())
+        // A member that downloads a snapshot gets no entries, so it proves no loss.
+        && leader.hasOtherVoter(member -> member.isLosingEntries() && !member.needsSnapshot())
         // This replica has the longest log, so a successor must win without its vote.
         && leader.hasMajority(false, Replicator::isResponsive)) {
       entryLossCount++;
@@ -131,6 +136,8 @@ final class LeadershipMonitor {
   /** Without one, no other leader could commit either. */
   private boolean hasTakeoverPartner() {
     Members members = state.getMembership().members();
-    return members.voters().size() == 2 && !state.downNodeIds.containsAll(members.learners());
+    return state.config.groupId() != ROOT_GROUP_ID
+        && members.voters().size() == 2
+        && !state.downNodeIds.containsAll(members.learners());
   }
 }

@@ -138,6 +138,10 @@ final class Replicator {
         && nextIndex > log.getCommitIndex();
   }
 
+  boolean needsSnapshot() {
+    return nextIndex <= log.getBaseIndex();
+  }
+
   boolean isLosingEntries() {
     return progress.isLosingEntries();
   }
@@ -228,7 +232,7 @@ final class Replicator {
   }
 
   void sendDueMessages() {
-    if (!isProbing && nextIndex <= log.getBaseIndex()) {
+    if (!isProbing && needsSnapshot()) {
       restartAfter(nextIndex - 1);
     }
     while (maySendEntries() && !isReading && isBatchDue() && updateRoute()) {
@@ -239,7 +243,7 @@ final class Replicator {
         }
         orderEntries(log.copyCachedEntries(nextIndex, log.getCommitIndex(), maxBytes));
       } else if (nextIndex >= log.getFirstCachedIndex()) {
-        sendEntries(log.copyCachedEntries(nextIndex, log.getLastIndex(), maxBytes));
+        sendEntries(log.copyCachedEntries(nextIndex, leader.getLastSendableIndex(), maxBytes));
       } else {
         isReading = true;
         state.output.readEntries(nodeId, nextIndex, log.getFirstCachedIndex() - 1, maxBytes);
@@ -272,8 +276,8 @@ final class Replicator {
 
   private boolean maySendEntries() {
     return !isProbing
-        && nextIndex > log.getBaseIndex()
-        && nextIndex <= log.getLastIndex()
+        && !needsSnapshot()
+        && nextIndex <= leader.getLastSendableIndex()
         && window.getByteCount() < state.config.windowBytes()
         && !window.hasBytesThrough(log.getCommitIndex(), state.catchUpBytes);
   }
@@ -348,7 +352,7 @@ final class Replicator {
   }
 
   private void sendProbe() {
-    if (nextIndex > log.getBaseIndex()) {
+    if (!needsSnapshot()) {
       sendRequest(List.of());
     } else {
       SnapshotInfo snapshot = Objects.requireNonNull(log.getSnapshot());

@@ -61,6 +61,35 @@ class SnapshotTest {
   }
 
   @Test
+  void leaderReportsNoEntryLossWhileItsMajorityWaitsForDownloads() {
+    TestGroup group = TestGroup.startGroup(5, 5);
+    group.isolateNodes(3, 4);
+    group.proposeEntries(0, 20, 200);
+    group.getReplica(0).saveSnapshot(0);
+    group.runUntilIdle();
+    List.of(3, 4).forEach(nodeId -> group.getReplica(nodeId).isDiskPaused = true);
+    group.isolateNodes(2);
+
+    group.runFor(20_000);
+
+    assertThat(group.getCore(0).getEntryLossCount()).isZero();
+    assertThat(group.listLeaderIds()).containsExactly(0);
+  }
+
+  @Test
+  void leaderWhoseEntriesAreLostIsReplacedWhileAFollowerDownloadsASnapshot() {
+    TestGroup group = startWithCompactedLeader();
+    group.getReplica(2).isDiskPaused = true;
+    group.runFor(200);
+    group.dropFilter = envelope -> envelope.senderId() == 0 && envelope.hasEntries();
+    group.proposeEntries(0, 1, 10);
+
+    group.runFor(6_000);
+
+    assertThat(group.getCore(0).getEntryLossCount()).isEqualTo(1);
+  }
+
+  @Test
   void lateDownloadKeepsTheEntriesThatFollowIt() {
     TestGroup group = startWithCompactedLeader();
     TestReplica follower = group.getReplica(2);

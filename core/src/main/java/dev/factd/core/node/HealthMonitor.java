@@ -26,7 +26,11 @@ final class HealthMonitor {
   private final MovingAverage syncWait = new MovingAverage();
   private final DegradationPolicy policy = new DegradationPolicy();
   private HealthReport report = HealthReport.getDefaultInstance();
-  private volatile long diskWaitNanos;
+  private volatile boolean isDiskStalled;
+
+  /** When a disk operation had last been running for longer than the demotion timeout. */
+  private long lastLongWaitNanos;
+
   private long lastBarrierNanos;
 
   HealthMonitor(Member member, Environment environment, MessageRouter router) {
@@ -44,17 +48,28 @@ final class HealthMonitor {
   }
 
   /**
-   * Returns whether the disk has hung for so long that the other nodes demote this one.
-   * Thread-safe.
+   * Returns whether the disk has hung for so long that the other nodes demote this one, and has not
+   * yet finished the operations of that time. Those may cause the next demotion. Thread-safe.
    */
   boolean isDiskStalled() {
-    return diskWaitNanos > FailureDetector.UNREACHABLE_NANOS;
+    return isDiskStalled;
+  }
+
+  private void recordDiskWait(long waitNanos) {
+    long nowNanos = member.loop.getNanoTime();
+    if (waitNanos > FailureDetector.UNREACHABLE_NANOS) {
+      lastLongWaitNanos = nowNanos;
+      isDiskStalled = true;
+    } else if (waitNanos <= nowNanos - lastLongWaitNanos) {
+      isDiskStalled = false;
+    }
   }
 
   /** Call before each periodic heartbeat. */
   void tick() {
     roundTrips.sendPings(member.directory.listLiveNodeIds());
-    diskWaitNanos = environment.getDiskWaitNanos();
+    long diskWaitNanos = environment.getDiskWaitNanos();
+    recordDiskWait(diskWaitNanos);
     syncWait.addSample(isDiskStalled() ? diskWaitNanos : environment.getSyncWaitNanos());
     HealthReport.Builder measured =
         HealthReport.newBuilder()

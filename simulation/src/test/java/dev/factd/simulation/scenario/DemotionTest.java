@@ -361,6 +361,24 @@ class DemotionTest {
 
   @Test
   @ExpectedToFail(
+      value = "the root group has no takeover, so two voters need each other for a promotion",
+      withExceptions = OpenBugException.class)
+  void secondRootVoterFailsBeforeADemotedNodeReturns() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.network.dropMessages(matchNode(1));
+      context.runFor(10_000);
+      assertVoters(context, 0, 2);
+      context.cluster.crashNode(2);
+      context.healNetwork();
+      context.runFor(60_000);
+
+      NodeStatus status = getStatus(context, 0);
+      assertBugIsFixed(() -> assertThat(status.getIsReady()).isTrue());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "voters that have all restarted cannot rule out a recovery on the demoted node",
       withExceptions = OpenBugException.class)
   void bothVotersRestartBesideADeadNode() {

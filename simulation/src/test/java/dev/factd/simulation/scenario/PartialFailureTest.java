@@ -99,6 +99,43 @@ class PartialFailureTest {
         .containsExactly(0, 1);
   }
 
+  /** When one operation of 10 s ends, the next has been running for 5 s. */
+  @Test
+  void nodeIsNotReadyBetweenOverlappingDiskStalls() {
+    TestCluster context = startCluster();
+    context.cluster.getNode(1).reportSlowDisk(10 * SECOND);
+    context.runFor(10_000);
+
+    for (int elapsedMillis = 0; elapsedMillis < 20_000; elapsedMillis += 100) {
+      assertThat(context.getStatus(1).getIsReady()).isFalse();
+      assertThat(context.cluster.getConsensus().getCommittedMembers(ROOT_GROUP).voters())
+          .containsExactly(0, 2);
+      context.runFor(100);
+    }
+
+    context.cluster.getNode(1).endDiskStall();
+    context.runFor(2_000);
+    assertThat(context.getStatus(1).getIsReady()).isTrue();
+  }
+
+  /** The root group has no takeover, and an election would need the vote of the hung disk. */
+  @Test
+  void rootLeaderKeepsItsTermWhileTheDiskOfTheOnlyOtherVoterHangs() {
+    TestCluster context = startCluster();
+    context.cluster.crashNode(2);
+    context.runFor(10_000);
+    long term = context.getStatus(0).getRoot().getTerm();
+    context.cluster.getNode(1).getDrive().startHang();
+    context.cluster.startNode(2);
+    var _ = context.getApi(0).write(context.createWrite(Writer.createPut("rate", 1)));
+
+    context.runFor(15_000);
+    context.cluster.getNode(1).getDrive().endHang();
+
+    assertWriteSucceedsWithin(context, SECOND);
+    assertThat(context.getStatus(0).getRoot().getTerm()).isEqualTo(term);
+  }
+
   /** Node 0 leads the root group. */
   private static TestCluster startCluster() {
     TestCluster context = DegradedNodeTest.startCluster(1);
