@@ -5,6 +5,7 @@ import dev.factd.cli.common.CommandException;
 import dev.factd.cli.common.ExitStatus;
 import dev.factd.client.FactdClient;
 import dev.factd.client.NodeReport;
+import dev.factd.core.placement.FeatureLevel;
 import dev.factd.protocol.NodeStatus;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ public final class UpgradeCommand {
   @Command(
       name = "finalize",
       description =
-          "Raise the feature level to that of the newest node. No node can then go back to an older release.")
+          "Raise the feature level to that of this command or of a newer node. No node can then go back to an older release.")
   static final class FinalizeCommand extends ClientCommand {
     @Override
     protected int execute(FactdClient client) {
@@ -41,7 +42,9 @@ public final class UpgradeCommand {
               .mapToInt(NodeStatus::getMaxFeatureLevel)
               .max()
               .orElse(0);
-      int level = client.raiseFeatureLevel(newestLevel).getFeatureLevel();
+      // If no node is upgraded, newestLevel is the present level, and the raise would be a no-op.
+      int targetLevel = Math.max(newestLevel, FeatureLevel.MAX_SUPPORTED);
+      int level = client.raiseFeatureLevel(targetLevel).getFeatureLevel();
       printResult(
           "The cluster has feature level " + level + ".", () -> Map.of("feature_level", level));
       return ExitStatus.OK;

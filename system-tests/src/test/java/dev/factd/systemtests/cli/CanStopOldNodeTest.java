@@ -2,7 +2,9 @@ package dev.factd.systemtests.cli;
 
 import static dev.factd.systemtests.cli.CommandResult.runFactd;
 
+import com.google.common.collect.ObjectArrays;
 import dev.factd.cli.common.ExitStatus;
+import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.FactdGrpc;
 import dev.factd.protocol.GetNodeStatusRequest;
 import dev.factd.protocol.GetTopologyRequest;
@@ -11,6 +13,7 @@ import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.ShardInfo;
 import dev.factd.protocol.Topology;
 import io.grpc.Server;
+import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -18,10 +21,19 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 
-/** A rolling upgrade asks for the stop of nodes of 0.6.0, which lack {@code ReserveStop}. */
+/** The commands of a rolling upgrade on nodes of 0.6.0, which lack {@code ReserveStop}. */
 class CanStopOldNodeTest {
   @Test
   void nodeWithoutReservationsIsApproved() throws IOException {
+    runOnOldNodes("node", "can-stop", "1").assertStatus(ExitStatus.OK);
+  }
+
+  @Test
+  void finalizeIsRefusedIfNoNodeIsUpgraded() throws IOException {
+    runOnOldNodes("upgrade", "finalize").assertStatus(ExitStatus.CONFLICT);
+  }
+
+  private static CommandResult runOnOldNodes(String... arguments) throws IOException {
     OldNodeService service = new OldNodeService();
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
@@ -30,9 +42,7 @@ class CanStopOldNodeTest {
             .start();
     try {
       service.address = "127.0.0.1:" + server.getPort();
-
-      runFactd("node", "can-stop", "1", "--endpoints=" + service.address)
-          .assertStatus(ExitStatus.OK);
+      return runFactd(ObjectArrays.concat(arguments, "--endpoints=" + service.address));
     } finally {
       server.shutdownNow();
     }
@@ -53,6 +63,17 @@ class CanStopOldNodeTest {
       responses.onNext(
           NodeStatus.newBuilder().setIsReady(true).setTopology(createTopology()).build());
       responses.onCompleted();
+    }
+
+    @Override
+    public void changeMembership(
+        ChangeMembershipRequest request, StreamObserver<Topology> responses) {
+      if (request.getFeatureLevel() > 0) {
+        responses.onError(Status.FAILED_PRECONDITION.asException());
+      } else {
+        responses.onNext(createTopology());
+        responses.onCompleted();
+      }
     }
 
     private Topology createTopology() {
