@@ -38,8 +38,10 @@ public final class StaleAges {
   /** Returns a negative number if it is unknown. */
   private long computeFirstChangeAgeMillis(FactRecord record, long nowMillis) {
     // A mark may stand for a swept delete, and a search of segments would cost O(closure).
+    // A recovery or a restore may have lost the first change.
     if (record.hasStaleMark()
         || record.getValidatedRevision() < evidence.getRecoveryEpoch()
+        || record.getValidatedRevision() < evidence.getRestoreRevision()
         || !segments.areSegmentsCurrent(record.getListedClosure())) {
       return UNKNOWN;
     }

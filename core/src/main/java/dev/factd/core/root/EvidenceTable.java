@@ -36,6 +36,7 @@ public final class EvidenceTable {
   final FactDeletes factDeletes = new FactDeletes();
   private volatile long droppedThrough;
   private volatile long recoveryEpoch;
+  private volatile long restoreRevision;
   private volatile long claimRevision;
   private long clockMillis;
 
@@ -98,6 +99,11 @@ public final class EvidenceTable {
    */
   public long getClaimRevision() {
     return claimRevision;
+  }
+
+  /** Returns the first revision after the last restore, or 0. Earlier writes may be lost. */
+  public long getRestoreRevision() {
+    return restoreRevision;
   }
 
   public long getNewestTombstoneRevision() {
@@ -350,6 +356,10 @@ public final class EvidenceTable {
     recoveryEpoch = epoch;
     // Voids the cached checks of closures.
     changeCount.addAndGet(RECENT_CHANGE_COUNT);
+  }
+
+  void setRestoreRevision(long revision) {
+    restoreRevision = revision;
   }
 
   void setClaimRevision(long revision) {

@@ -35,6 +35,7 @@ final class RootSnapshot implements StateMachine.Snapshot {
       state.table.replaceRows(rows);
       // After the rows, so that a reader of the old rows has recorded the old epoch.
       state.table.setRecoveryEpoch(header.getRecoveryEpoch());
+      state.table.setRestoreRevision(header.getLayout().getRestoreRevision());
       state.table.setClaimRevision(header.getClaimRevision());
       long epoch = Math.max(header.getRecoveryEpoch(), header.getLayout().getRestoreRevision());
       state.termHistory =
