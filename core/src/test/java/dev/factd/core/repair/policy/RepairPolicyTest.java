@@ -157,6 +157,15 @@ class RepairPolicyTest {
         .isBetween(299L, 301L);
   }
 
+  @Test
+  void requestedFactsGetTheShareOfTheirStormBesideOlderStorms() {
+    IntStream.range(1, 10).forEach(id -> addRepairs(100, id, _ -> {}));
+    addRepairs(100, 0, _ -> {});
+    addRequestedRepairs(100, 1);
+
+    assertThat(startRepairs(150)).filteredOn(repair -> repair.isRequested).hasSize(15);
+  }
+
   private void addRequestedRepairs(int repairCount, int depth) {
     addRepairs(
         repairCount,
