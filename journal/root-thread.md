@@ -27,7 +27,7 @@ another 0.1 µs. The leader also reads three lines that another core wrote. So t
 The backlog lies after the `WriteSequencer` and before the `WriteCoalescer`. A resent write thus never enters it twice, each client keeps its order, and a group of held writes, which mixes clients, is never reordered.
 
 The window used to take any completion as the end of all earlier requests. With reordering, one light client would have opened it for all the others without bound, so it now counts by client. Its probe,
-an empty write, and the expiries wait for as many bytes as a single queue would have had before them.
+an empty write, waits for as many bytes as a single queue would have had before it. An expiry [waits for the writes of its key](bugs/expiry-overtakes-queued-renewal.md).
 
 **Writes stay encoded** (`FlatWrite`). The connection's thread encodes a write, and the node thread copies those bytes into the entry. Every node scans the entry instead of parsing it. The log and the messages have the same bytes as before,
 so no feature level is needed. A write with conditions, a stage or previous sequences stays a message. `FlatWriteTest` compares the scanner with the parser, also on damaged entries.

@@ -2,6 +2,7 @@ package dev.factd.core.admission;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,18 @@ public final class FairQueue<T> {
       ring.remove();
     }
     return item;
+  }
+
+  /** Visits the items of each client, newest first, for as long as they pass {@code filter}. */
+  public void forEachNewestItem(Predicate<T> filter, Consumer<T> consumer) {
+    for (Flow<T> flow : ring) {
+      for (T item : flow.items.reversed()) {
+        if (!filter.test(item)) {
+          break;
+        }
+        consumer.accept(item);
+      }
+    }
   }
 
   /** Removes the oldest item of each client for as long as it passes {@code filter}. */

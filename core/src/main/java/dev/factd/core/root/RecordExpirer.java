@@ -10,7 +10,7 @@ import java.util.Objects;
 
 /**
  * Queues the deletes of evidence records whose time to live has ended, earliest first, behind the
- * writes that the leader has received. Lives for one term of the root leader, on the node loop. See
+ * received writes that may renew them. Lives for one term of the root leader, on the node loop. See
  * journal/expiry.md.
  */
 final class RecordExpirer {

@@ -97,7 +97,8 @@ final class RootLeader {
     this.flushTimer = new CoalescedTask(loop, this::queueFlush);
     this.coalescer = new WriteCoalescer(loop, state, budgets, this::addWrites);
     this.sequencer = new WriteSequencer(state::hasResult, this::queueWrite);
-    this.backlog = new WriteBacklog(write -> coalescer.submitWrite(write, batchNanos));
+    this.backlog =
+        new WriteBacklog(write -> coalescer.submitWrite(write, batchNanos), this::queueExpiries);
     this.expirer = new RecordExpirer(this, table);
   }
 
@@ -229,11 +230,12 @@ final class RootLeader {
   }
 
   void addExpiries(List<Expiry> expiries) {
-    backlog.runAfterBacklog(() -> queueExpiries(expiries));
+    backlog.addExpiries(expiries);
   }
 
   /** The held writes of a record go first. If one of them renews it, the expiry has no effect. */
   private void queueExpiries(List<Expiry> expiries) {
+    coalescer.publishStagedWrites();
     expiries.forEach(expiry -> coalescer.publishHeldWrites(expiry.getKeyHash()));
     for (List<Expiry> part : Lists.partition(expiries, MAX_EXPIRIES_PER_GROUP)) {
       unsentGroups.add(new Group(part, false));

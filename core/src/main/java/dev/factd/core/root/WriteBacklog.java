@@ -1,7 +1,10 @@
 package dev.factd.core.root;
 
 import dev.factd.core.admission.FairQueue;
+import dev.factd.core.wire.Expiry;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -11,17 +14,30 @@ import java.util.function.Consumer;
 final class WriteBacklog {
   private static final int QUANTUM_BYTES = 4096;
 
-  private record DelayedAction(long dueBytes, Runnable action) {}
+  private record QueuedWrite(long sequence, FlatWrite write) {}
+
+  private record EmptyWrite(long dueBytes, FlatWrite write) {}
 
   private final Consumer<FlatWrite> sink;
-  private final FairQueue<FlatWrite> writes =
-      new FairQueue<>(QUANTUM_BYTES, FlatWrite::getSerializedSize);
-  private final ArrayDeque<DelayedAction> actions = new ArrayDeque<>();
+  private final Consumer<List<Expiry>> expirySink;
+  private final FairQueue<QueuedWrite> writes =
+      new FairQueue<>(QUANTUM_BYTES, queued -> queued.write().getSerializedSize());
+  private final ArrayDeque<EmptyWrite> emptyWrites = new ArrayDeque<>();
+
+  // Has the writes before indexedSequence. Only expiries advance that, so other loads pay nothing.
+  private final QueuedKeys keys = new QueuedKeys();
+  private long indexedSequence;
+  private long nextSequence;
+
+  // The expiries that the present call has released.
+  private List<Expiry> dueExpiries = new ArrayList<>();
+
   private long releasedBytes;
   private long heapBytes;
 
-  WriteBacklog(Consumer<FlatWrite> sink) {
+  WriteBacklog(Consumer<FlatWrite> sink, Consumer<List<Expiry>> expirySink) {
     this.sink = sink;
+    this.expirySink = expirySink;
   }
 
   boolean isEmpty() {
@@ -33,7 +49,7 @@ final class WriteBacklog {
   }
 
   long getHeapBytes() {
-    return heapBytes;
+    return heapBytes + keys.getHeapBytes();
   }
 
   boolean hasWrite(long clientId) {
@@ -42,35 +58,54 @@ final class WriteBacklog {
 
   void addWrite(FlatWrite write) {
     heapBytes += write.estimateHeapBytes();
-    if (write.getKeyHashCount() == 0 && !write.hasStage() && write.getConditions().isEmpty()) {
-      // A node takes the completion of an empty write as that of its whole window.
-      runAfterBacklog(() -> passWrite(write));
+    if (write.getKeyHashCount() > 0 || write.hasStage() || !write.getConditions().isEmpty()) {
+      writes.addItem(write.getId().getClientId(), new QueuedWrite(nextSequence++, write));
+    } else if (isEmpty()) {
+      passWrite(write);
     } else {
-      writes.addItem(write.getId().getClientId(), write);
+      // A node takes the completion of an empty write as that of its whole window.
+      emptyWrites.add(new EmptyWrite(releasedBytes + getByteCount(), write));
     }
   }
 
-  /** Runs {@code action} once as many bytes have left as the backlog has now. */
-  void runAfterBacklog(Runnable action) {
-    if (isEmpty()) {
-      action.run();
-    } else {
-      actions.add(new DelayedAction(releasedBytes + getByteCount(), action));
-    }
+  /** Passes each expiry to its sink after the queued writes that may renew its record. */
+  void addExpiries(List<Expiry> expiries) {
+    writes.forEachNewestItem(
+        queued -> queued.sequence() >= indexedSequence, queued -> keys.addWrite(queued.write()));
+    indexedSequence = nextSequence;
+    keys.runAfterKey(
+        QueuedKeys.STAGED_KEY_HASH, indexedSequence, () -> expiries.forEach(this::addExpiry));
+    passDueExpiries();
+  }
+
+  private void addExpiry(Expiry expiry) {
+    keys.runAfterKey(expiry.getKeyHash(), indexedSequence, () -> dueExpiries.add(expiry));
   }
 
   /** Passes the next write to the sink. The backlog must not be empty. */
   void releaseWrite() {
-    FlatWrite write = writes.removeItem();
-    releasedBytes += write.getSerializedSize();
-    passWrite(write);
-    while (!actions.isEmpty() && actions.element().dueBytes() <= releasedBytes) {
-      actions.remove().action().run();
+    QueuedWrite next = writes.removeItem();
+    releasedBytes += next.write().getSerializedSize();
+    passWrite(next.write());
+    if (next.sequence() < indexedSequence) {
+      keys.removeWrite(next.write(), next.sequence());
+      passDueExpiries();
+    }
+    while (!emptyWrites.isEmpty() && emptyWrites.element().dueBytes() <= releasedBytes) {
+      passWrite(emptyWrites.remove().write());
     }
   }
 
   private void passWrite(FlatWrite write) {
     heapBytes -= write.estimateHeapBytes();
     sink.accept(write);
+  }
+
+  private void passDueExpiries() {
+    if (!dueExpiries.isEmpty()) {
+      List<Expiry> expiries = dueExpiries;
+      dueExpiries = new ArrayList<>();
+      expirySink.accept(expiries);
+    }
   }
 }

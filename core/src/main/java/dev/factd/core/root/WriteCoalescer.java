@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -56,6 +57,7 @@ final class WriteCoalescer {
   private final HotKeyTable hotKeys;
   private final Long2ObjectOpenHashMap<Group> groupsByKey = new Long2ObjectOpenHashMap<>();
   private final Set<Group> groups = new LinkedHashSet<>();
+  private final SequencedSet<Group> stagedGroups = new LinkedHashSet<>();
   private final ClosureHolds closureHolds = new ClosureHolds();
   private long heldBytes;
   private long heldHeapBytes;
@@ -116,6 +118,9 @@ final class WriteCoalescer {
       }
     }
     groups.add(group);
+    if (write.hasStage()) {
+      stagedGroups.add(group);
+    }
     if (now - group.deadlineNanos >= 0
         || group.bytes > MAX_GROUP_BYTES
         || heldBytes > MAX_HELD_BYTES
@@ -129,6 +134,13 @@ final class WriteCoalescer {
     Group group = groupsByKey.get(keyHash);
     if (group != null) {
       publishGroup(group, loop.getNanoTime());
+    }
+  }
+
+  /** Publishes the held staged writes now. Their keys are unknown, so each may renew any record. */
+  void publishStagedWrites() {
+    while (!stagedGroups.isEmpty()) {
+      publishGroup(stagedGroups.getFirst(), loop.getNanoTime());
     }
   }
 
@@ -256,6 +268,9 @@ final class WriteCoalescer {
     target.writes.addAll(source.writes);
     target.keys.addAll(source.keys);
     source.keys.forEach(key -> groupsByKey.put(key, target));
+    if (stagedGroups.remove(source)) {
+      stagedGroups.add(target);
+    }
     target.bytes += source.bytes;
     target.heapBytes += source.heapBytes;
     target.arrivalNanos += Math.min(0, source.arrivalNanos - target.arrivalNanos);
@@ -272,6 +287,7 @@ final class WriteCoalescer {
 
   private void publishGroup(Group group, long now) {
     groups.remove(group);
+    stagedGroups.remove(group);
     heldBytes -= group.bytes;
     heldHeapBytes -= group.heapBytes;
     for (long key : group.keys) {

@@ -3,6 +3,7 @@ package dev.factd.core.root;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.core.api.ManualLoop;
@@ -10,6 +11,9 @@ import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.wire.RepairReport;
 import dev.factd.core.wire.RootEntry;
+import dev.factd.protocol.Stage;
+import dev.factd.protocol.StagedChanges;
+import dev.factd.protocol.SystemKeys;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
 import java.util.ArrayDeque;
@@ -17,9 +21,13 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A root leader whose entries commit and apply only when the test says so. */
 class RecordExpirerTest {
+  private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[64 << 10]);
+
   private final Queue<byte[]> uncommittedPayloads = new ArrayDeque<>();
   private final ManualLoop loop = new ManualLoop();
   private final RootState state = new RootState(new EvidenceTable());
@@ -39,6 +47,81 @@ class RecordExpirerTest {
     submitPuts("rate", 1, 60_000);
     runTicks(20);
     applyEntries();
+
+    assertThat(getVersion("rate0")).isEqualTo(version);
+  }
+
+  /** Later writes of other clients leave the backlog before the renewal. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiryFollowsARenewalInTheBacklogOfItsClient(boolean isStaged) throws Exception {
+    submitPuts("rate", 1, 100);
+    WriteRequest.Builder renewal = createPuts("rate", 1, 60_000);
+    if (isStaged) {
+      stageChanges(renewal);
+    }
+    applyEntries();
+    long version = getVersion("rate0");
+
+    submitLargeWrites(1, 200);
+    submitWrite(renewal.build());
+    runTicks(20);
+    submitLargeWrites(2, 200);
+    applyEntries();
+
+    assertThat(getVersion("rate0")).isEqualTo(version);
+  }
+
+  @Test
+  void expiryDoesNotWaitForABacklogOfOtherKeys() throws Exception {
+    submitPuts("rate", 1, 100);
+    applyEntries();
+
+    submitLargeWrites(1, 200);
+    runTicks(20);
+    applyEntries();
+
+    assertThat(getVersion("rate0")).isLessThan(getVersion("large/1/100/0"));
+    assertThat(state.table.isTombstone(KeyHash.of(KeyHash.EVIDENCE, "rate0"))).isTrue();
+  }
+
+  @Test
+  void expiryFollowsARefusedRenewalInTheBacklog() throws Exception {
+    submitPuts("rate", 1, 100);
+    applyEntries();
+
+    submitLargeWrites(1, 200);
+    WriteRequest.Builder renewal = createPuts("rate", 1, 60_000);
+    renewal.addConditionsBuilder().setKey("rate0").setVersion(999);
+    submitWrite(renewal.build());
+    runTicks(20);
+    applyEntries();
+
+    assertThat(state.table.isTombstone(KeyHash.of(KeyHash.EVIDENCE, "rate0"))).isTrue();
+  }
+
+  @Test
+  void expiryFollowsARenewalInAHeldStagedWrite() throws Exception {
+    submitPuts("rate", 1, 100);
+    WriteRequest.Builder renewal = stageChanges(createPuts("rate", 1, 60_000));
+    renewal.addChangesBuilder().getPutBuilder().setKey("hot");
+    applyEntries();
+    long version = getVersion("rate0");
+
+    for (int tick = 0; tick < 20; tick++) {
+      leader.coalescer.recordReport(
+          RepairReport.newBuilder()
+              .addRunningKeyHashes(KeyHash.of(KeyHash.EVIDENCE, "hot"))
+              .build());
+      if (tick == 0) {
+        submitWrite(renewal.build());
+      }
+      runTicks(1);
+      applyEntries();
+      if (tick == 5) {
+        assertThat(getVersion("hot")).as("version during the hold").isZero();
+      }
+    }
 
     assertThat(getVersion("rate0")).isEqualTo(version);
   }
@@ -129,6 +212,33 @@ class RecordExpirerTest {
       request.addChangesBuilder().getPutBuilder().setKey(prefix + index).setTtlMs(ttlMillis);
     }
     return request;
+  }
+
+  /** Uploads the changes of {@code request} as the only part of a stage, which replaces them. */
+  private WriteRequest.Builder stageChanges(WriteRequest.Builder request) {
+    WriteRequest.Builder upload = createPuts("", 0, 0);
+    upload
+        .addChangesBuilder()
+        .getPutBuilder()
+        .setKey(SystemKeys.getStageKey(7, 0))
+        .setValue(
+            StagedChanges.newBuilder()
+                .addAllChanges(request.getChangesList())
+                .build()
+                .toByteString());
+    submitWrite(upload.build());
+    loop.runFor(0);
+    return request.clearChanges().setStage(Stage.newBuilder().setId(7).setPartCount(1));
+  }
+
+  private void submitLargeWrites(long clientId, int writeCount) {
+    for (int index = 0; index < writeCount; index++) {
+      WriteRequest.Builder request = createPuts("large/" + clientId + "/" + index + "/", 1, 0);
+      request.getIdBuilder().setClientId(clientId);
+      request.getChangesBuilder(0).getPutBuilder().setValue(LARGE_VALUE);
+      submitWrite(request.build());
+      loop.runFor(0);
+    }
   }
 
   private void submitWrite(WriteRequest request) {
