@@ -148,6 +148,14 @@ public final class JavaProcess implements AutoCloseable {
     return isPaused;
   }
 
+  /**
+   * Returns whether the last {@link #pause} is still in effect. Unlike {@link #isPaused}, it
+   * detects another sender's SIGCONT, such as Linux sends to a process group whose shell exits.
+   */
+  public boolean isStopped() {
+    return isPaused && !hasRunningThread() && process.isAlive();
+  }
+
   /** The pipe to the standard input of the process. */
   public OutputStream getStandardInput() {
     return process.getOutputStream();

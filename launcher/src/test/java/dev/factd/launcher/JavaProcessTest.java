@@ -98,6 +98,19 @@ class JavaProcessTest {
   }
 
   @Test
+  void processIsNotStoppedAfterAnotherSendersSigcont() throws Exception {
+    try (JavaProcess process = startEcho()) {
+      assertThat(process.isStopped()).isFalse();
+      process.pause();
+      await().atMost(TIMEOUT).until(process::isStopped);
+
+      new ProcessBuilder("sh", "-c", "kill -CONT " + process.getPid()).start().waitFor();
+
+      assertThat(process.isStopped()).isFalse();
+    }
+  }
+
+  @Test
   void pauseReturnsAfterTheLastWrite() throws Exception {
     Path file = Files.createFile(directory.resolve("data"));
     try (JavaProcess process =

@@ -47,6 +47,8 @@ final class Agent implements AutoCloseable {
           getChild(request.index()).applyAction(request.action());
           connection.sendMessage(new Message.Done(0));
         }
+        case Message.CheckStopped(int index) ->
+            connection.sendMessage(new Message.Done(getChild(index).isStopped() ? 1 : 0));
         case Message.Finish _ -> {
           return;
         }

@@ -40,6 +40,11 @@ public final class ChildProcess implements ProcessControl, AutoCloseable {
     return findProcess().filter(JavaProcess::isAlive).isPresent();
   }
 
+  @Override
+  public boolean isStopped() {
+    return findProcess().filter(JavaProcess::isStopped).isPresent();
+  }
+
   /** Describes an exit with a status other than 0 that no KILL has caused, once for each exit. */
   public synchronized Optional<String> pollFailure() {
     JavaProcess current = process;

@@ -9,4 +9,7 @@ public interface ProcessControl {
   void applyAction(ProcessAction action) throws IOException;
 
   boolean isAlive();
+
+  /** Returns whether the process has not run since the last PAUSE. */
+  boolean isStopped() throws IOException;
 }

@@ -10,8 +10,8 @@ import java.util.Map;
 /**
  * The protocol between the coordinator and a participant. A participant sends {@link Hello}, gets
  * {@link Configure}, and answers each {@link Request} with {@link Done}, in order. An agent sends
- * an offer, and gets only {@link ControlProcess} and {@link Finish}. Times are on the coordinator's
- * clock unless a message says otherwise.
+ * an offer, and gets only {@link ControlProcess}, {@link CheckStopped} and {@link Finish}. Times
+ * are on the coordinator's clock unless a message says otherwise.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
@@ -30,6 +30,9 @@ public sealed interface Message {
 
   /** To an agent. {@code index} is that of the participant, or the node's id. */
   record ControlProcess(int index, ProcessAction action) implements Request {}
+
+  /** To an agent. The answer's count is 1 if the process has not run since its pause, else 0. */
+  record CheckStopped(int index) implements Request {}
 
   /** From an agent whose child has exited by itself. */
   record ProcessFailure(int index, String cause) implements Message {}

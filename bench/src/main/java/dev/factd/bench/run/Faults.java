@@ -1,7 +1,6 @@
 package dev.factd.bench.run;
 
 import com.google.common.base.Joiner;
-import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.factd.bench.agent.ProcessControl;
@@ -40,7 +39,6 @@ public final class Faults {
   private final GrayFaults grayFaults;
   private final Multiset<Integer> nodesExpectedToExit = HashMultiset.create();
   private final Map<Integer, Object> workerPauseLocks = new ConcurrentHashMap<>();
-  private final Multiset<Integer> workerKills = ConcurrentHashMultiset.create();
 
   Faults(Run run) {
     this.run = run;
@@ -94,14 +92,13 @@ public final class Faults {
     // An overlapping pause waits, because its SIGCONT would falsify this window.
     synchronized (workerPauseLocks.computeIfAbsent(index, _ -> new Object())) {
       ProcessControl process = run.getParticipants().getProcess(Role.WORKER, index);
-      int killCount = workerKills.count(index);
-      boolean wasAlive = process.isAlive();
       process.applyAction(ProcessAction.PAUSE);
       long startNanos = System.nanoTime();
       duration.waitUntilEnd();
-      // A process that has started during the window was never paused.
-      if (wasAlive && process.isAlive() && workerKills.count(index) == killCount) {
-        recordFault(FaultKind.WORKER_PAUSE, index, startNanos);
+      var pause = new Event.Fault(FaultKind.WORKER_PAUSE, index, startNanos, System.nanoTime());
+      // A restart or another sender's SIGCONT lets the worker renew its leases in the window.
+      if (process.isStopped()) {
+        run.getHistory().append(pause);
       }
       process.applyAction(ProcessAction.RESUME);
     }
@@ -213,7 +210,11 @@ public final class Faults {
     run.getNodes().applyAction(List.of(nodeId), ProcessAction.PAUSE);
     long startNanos = System.nanoTime();
     duration.waitUntilEnd();
-    recordOutage(FaultKind.NODE_PAUSE, nodeId, startNanos);
+    var pause = new Event.Fault(FaultKind.NODE_PAUSE, nodeId, startNanos, System.nanoTime());
+    run.getHistory().append(pause);
+    if (run.hasLocalCluster() && run.getCluster().getNode(nodeId).getProcess().isStopped()) {
+      outages.add(pause);
+    }
     run.getNodes().applyAction(List.of(nodeId), ProcessAction.RESUME);
     return System.nanoTime();
   }
@@ -256,9 +257,6 @@ public final class Faults {
   private void restartParticipant(Role role, int index, FaultDuration duration)
       throws IOException, InterruptedException {
     run.getParticipants().killProcess(role, index);
-    if (role == Role.WORKER) {
-      workerKills.add(index);
-    }
     duration.waitUntilEnd();
     run.getParticipants().restartProcess(role, index);
   }

@@ -32,4 +32,9 @@ final class RemoteProcess implements ProcessControl {
   public boolean isAlive() {
     return isAlive;
   }
+
+  @Override
+  public boolean isStopped() throws IOException {
+    return agent.sendRequest(new Message.CheckStopped(index)).join() == 1;
+  }
 }

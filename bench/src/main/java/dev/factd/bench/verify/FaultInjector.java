@@ -368,7 +368,13 @@ final class FaultInjector {
     damaged.restart();
     waitUntilListening(damaged);
     Thread.sleep(duration.plusSeconds(2));
-    faults.recordFault(FaultKind.RECOVERY_BLOCKED, Event.ANY_NODE, blockedNanos);
+    var window =
+        new Event.Fault(
+            FaultKind.RECOVERY_BLOCKED, Event.ANY_NODE, blockedNanos, System.nanoTime());
+    // After another sender's SIGCONT, a current majority may answer.
+    if (pausedIds.stream().allMatch(id -> run.getCluster().getNode(id).getProcess().isStopped())) {
+      run.getHistory().append(window);
+    }
     for (int nodeId : pausedIds) {
       faults.recordFault(FaultKind.NODE_PAUSE, nodeId, startNanos);
       run.getCluster().getNode(nodeId).resume();

@@ -13,6 +13,8 @@ import dev.factd.bench.run.BenchOptions;
 import dev.factd.bench.run.BenchRunner;
 import dev.factd.bench.run.RunAction;
 import dev.factd.bench.workload.WorkloadParser;
+import dev.factd.checker.history.Event;
+import dev.factd.checker.history.History;
 import dev.factd.cli.Main;
 import dev.factd.launcher.JavaProcess;
 import dev.factd.launcher.LocalCluster;
@@ -21,12 +23,14 @@ import dev.factd.launcher.PortReservation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -158,6 +162,55 @@ class BenchCommandTest {
     assertThat(report.isSuccessful()).as("success; output:%n%s", output).isTrue();
     assertThat(report.json().get("faults").findValuesAsText("type"))
         .containsExactly("add_node", "remove_node");
+  }
+
+  @Test
+  void pauseThatAnotherSendersSigcontEndsIsNotRecorded() throws Exception {
+    ObjectNode workload = (ObjectNode) new JsonMapper().readTree(findAllEventsWorkload().toFile());
+    workload.putObject("cluster").put("nodes", 1).put("replicas", 1);
+    workload.put("duration_s", 1).putArray("events");
+    BenchOptions options = new BenchOptions();
+    options.workDirectory = directory;
+    options.warmupSeconds = 0;
+    options.keepsData = true;
+    AtomicReference<Path> historyDirectory = new AtomicReference<>();
+    RunAction pauseWorkers =
+        run -> {
+          historyDirectory.set(run.getHistoryDirectory());
+          run.getFaults().pauseWorker(0, this::sendSigcontToRun);
+          run.getFaults().pauseWorker(1, () -> {});
+        };
+
+    BenchRunner.runWorkload(
+        WorkloadParser.parseJson(new JsonMapper().writeValueAsBytes(workload)),
+        options,
+        List.of(pauseWorkers),
+        new PrintWriter(output));
+
+    List<Integer> pausedWorkers = new ArrayList<>();
+    try (History history = new History(historyDirectory.get())) {
+      history.visitEvents(
+          (event, _) -> {
+            if (event instanceof Event.Fault fault
+                && fault.kind() == Event.FaultKind.WORKER_PAUSE) {
+              pausedWorkers.add(fault.target());
+            }
+          });
+    }
+    assertThat(pausedWorkers).containsExactly(1);
+  }
+
+  /** Signals the child processes whose arguments name {@link #directory}. */
+  private void sendSigcontToRun() throws InterruptedException {
+    for (ProcessHandle child : ProcessHandle.current().children().toList()) {
+      if (child.info().commandLine().orElse("").contains(directory.toString())) {
+        try {
+          new ProcessBuilder("sh", "-c", "kill -CONT " + child.pid()).start().waitFor();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
   }
 
   @Test
