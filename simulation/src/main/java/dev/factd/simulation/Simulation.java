@@ -48,6 +48,7 @@ public final class Simulation {
   static final long FIRST_STAGED_WRITE_SEED = 24_000;
   static final long FIRST_FORWARDING_SEED = 25_000;
   static final long FIRST_GUARD_SEED = 27_000;
+  static final long FIRST_URGENT_REPLICA_SEED = 28_000;
   private static final int MAX_SHARD_COUNT_AFTER_SPLITS = 9;
 
   private static final List<RandomGraph.Shape> SMALL_SHAPES =
@@ -84,6 +85,9 @@ public final class Simulation {
   }
 
   private static Summary runCluster(Scheduler scheduler, long seed, boolean hasSmallHeap) {
+    if (hasUrgentReplicaTasks(seed)) {
+      scheduler.enableUrgentReplicaTasks();
+    }
     ClusterSettings settings = drawSettings(scheduler, seed);
     RandomGraph.Shape shape = hasSmallHeap ? RandomGraph.Shape.MEDIUM : drawShape(scheduler, seed);
     scheduler.trace(() -> settings + " " + shape);
@@ -122,6 +126,11 @@ public final class Simulation {
   /** Such a seed also has expiries, rollouts and define on read. */
   static boolean hasGuards(long seed) {
     return seed >= FIRST_GUARD_SEED && seed % 31 < 8;
+  }
+
+  /** The other seeds keep one order for all tasks, in which a replica's tasks wait longer. */
+  static boolean hasUrgentReplicaTasks(long seed) {
+    return seed >= FIRST_URGENT_REPLICA_SEED && seed % 11 < 9;
   }
 
   private static boolean hasSplits(long seed) {

@@ -76,6 +76,17 @@ class SimulationTest {
   }
 
   @Test
+  void seedsWithUrgentReplicaTasksKeepEveryInvariant() {
+    assertThat(
+            LongStream.iterate(Simulation.FIRST_URGENT_REPLICA_SEED + 1, seed -> seed + 1)
+                .filter(Simulation::hasUrgentReplicaTasks)
+                .limit(12)
+                .map(seed -> Simulation.runSeed(seed, TraceLevel.NONE).coverage().commitCount())
+                .sum())
+        .isPositive();
+  }
+
+  @Test
   void seedRepeatsExactly() {
     for (long seed = 1; seed <= 15; seed++) {
       assertThat(Simulation.runSeed(seed, TraceLevel.NONE))

@@ -43,6 +43,7 @@ public final class Scheduler {
   private final SplittableRandom random;
   private final TraceLevel traceLevel;
   private TimingModel timing = new TimingModel.Randomized(this);
+  private boolean hasUrgentReplicaTasks;
   private long timeNanos;
   private long eventCount;
 
@@ -57,6 +58,15 @@ public final class Scheduler {
 
   public void setTiming(TimingModel timing) {
     this.timing = timing;
+  }
+
+  /** Lets the Raft tasks of shards that open later overtake other tasks, as on a server. */
+  public void enableUrgentReplicaTasks() {
+    hasUrgentReplicaTasks = true;
+  }
+
+  boolean hasUrgentReplicaTasks() {
+    return hasUrgentReplicaTasks;
   }
 
   void checkTaskSteps(String loopName, long stepCount) {

@@ -3,6 +3,7 @@ package dev.factd.simulation.runtime;
 import static dev.factd.simulation.runtime.Scheduler.MICROSECOND;
 import static dev.factd.simulation.runtime.Scheduler.MILLISECOND;
 
+import dev.factd.consensus.replica.ReplicaLoop;
 import dev.factd.core.api.EventLoop;
 import dev.factd.core.table.WorkCounter;
 import java.util.ArrayDeque;
@@ -153,6 +154,11 @@ public final class SimulatedProcess {
     }
 
     @Override
+    public ReplicaLoop getReplicaLoop() {
+      return scheduler.hasUrgentReplicaTasks() ? new UrgentLoop() : this;
+    }
+
+    @Override
     public long getWallClockMillis() {
       return START_WALL_CLOCK_MILLIS + scheduler.getTimeNanos() / MILLISECOND + wallClockSkewMillis;
     }
@@ -185,9 +191,19 @@ public final class SimulatedProcess {
           scheduler.getTimeNanos() + scheduler.getTiming().runTask(task) + taskDurationNanos;
     }
 
+    /** A server runs one other task after eight urgent ones. */
+    private Runnable takeTask() {
+      boolean takesOtherTask =
+          urgentTasks.isEmpty()
+              || (scheduler.hasUrgentReplicaTasks()
+                  && !tasks.isEmpty()
+                  && scheduler.drawBoolean(1.0 / 9));
+      return (takesOtherTask ? tasks : urgentTasks).remove();
+    }
+
     private void runNextTask() {
       if (isRunning && !isSuspended && pausedUntilNanos <= scheduler.getTimeNanos()) {
-        Runnable task = (urgentTasks.isEmpty() ? tasks : urgentTasks).remove();
+        Runnable task = takeTask();
         try {
           long stepCount = WorkCounter.measureSteps(() -> runTask(task));
           scheduler.checkTaskSteps(loopName, stepCount);
@@ -200,6 +216,29 @@ public final class SimulatedProcess {
       }
       isStepScheduled = false;
       scheduleStep();
+    }
+
+    /** Queues its tasks as urgent tasks of the enclosing loop. */
+    private final class UrgentLoop implements ReplicaLoop {
+      @Override
+      public void execute(Runnable task) {
+        executeUrgently(task);
+      }
+
+      @Override
+      public void executeAtIterationEnd(Runnable task) {
+        Loop.this.executeAtIterationEnd(task);
+      }
+
+      @Override
+      public void schedule(long delayNanos, Runnable task) {
+        scheduler.schedule(toSchedulerNanos(delayNanos), () -> execute(task));
+      }
+
+      @Override
+      public long getNanoTime() {
+        return Loop.this.getNanoTime();
+      }
     }
   }
 }
