@@ -3,14 +3,13 @@ package dev.factd.raft;
 import static dev.factd.raft.TestCluster.assertRemainsTrue;
 import static dev.factd.raft.TestCluster.await;
 import static dev.factd.raft.TestCluster.remainsTrue;
-import static dev.factd.testsupport.HostStalls.repeatAfterStall;
+import static dev.factd.testsupport.HostStalls.repeatAfterStalledElection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.consensus.ConsensusGroup;
 import dev.factd.consensus.Members;
 import dev.factd.consensus.raft.RaftMessage.CommitNotice;
 import dev.factd.consensus.raft.RaftMessage.TimeoutNow;
-import dev.factd.testsupport.HostStallMonitor;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -73,14 +72,11 @@ class ReplicationTest {
 
   @Test
   void appliesBurstLargerThanEveryQueueWithoutGap() throws Exception {
-    repeatAfterStall(
-        HostStallMonitor.MIN_STALL_TIME,
-        this::commitBurst,
-        termCount -> assertThat(termCount).as("the terms that the burst has needed").isOne());
+    repeatAfterStalledElection(this::commitBurst);
   }
 
-  /** Returns the number of terms in which the values were appended. */
-  private int commitBurst() throws Exception {
+  /** Returns a failure if the values were appended in several terms. */
+  private Optional<AssertionError> commitBurst(Runnable electionRecorder) throws Exception {
     try (TestCluster cluster =
         new TestCluster(Files.createTempDirectory(directory, "cluster"), 3)) {
       cluster.startVoters();
@@ -88,11 +84,14 @@ class ReplicationTest {
       // A host stall may end the term. Its successor appends the values that were not committed.
       int termCount = 1;
       while (!appendMissingValues(cluster, values)) {
+        electionRecorder.run();
         termCount++;
       }
       cluster.committedValues.addAll(values);
       cluster.waitForConvergence();
-      return termCount;
+      return termCount == 1
+          ? Optional.empty()
+          : Optional.of(new AssertionError("the burst has needed " + termCount + " terms"));
     }
   }
 
@@ -272,14 +271,12 @@ class ReplicationTest {
 
   @Test
   void isolatedFollowerDoesNotDeposeTheLeader() throws Exception {
-    repeatAfterStall(
-        HostStallMonitor.MIN_STALL_TIME,
-        this::isolateFollowerFromLeader,
-        hasKeptTerm -> assertThat(hasKeptTerm).as("node 0 leads in the same term").isTrue());
+    repeatAfterStalledElection(this::isolateFollowerFromLeader);
   }
 
-  /** Returns whether the leader and its term stay the same for longer than an election takes. */
-  private boolean isolateFollowerFromLeader() throws Exception {
+  /** Returns a failure unless the leader keeps its term for longer than an election takes. */
+  private Optional<AssertionError> isolateFollowerFromLeader(Runnable electionRecorder)
+      throws Exception {
     try (TestCluster cluster =
         new TestCluster(Files.createTempDirectory(directory, "cluster"), 3)) {
       cluster.startVoters();
@@ -289,8 +286,12 @@ class ReplicationTest {
       cluster.getNode(0).node().transport.injectFaults(Set.of(2), 0);
       // Node 1 no longer relays for node 0, but still receives the pre-votes of node 2.
       cluster.getNode(1).node().transport.setPeerAddresses(Map.of());
-      return remainsTrue(() -> cluster.getNode(2).group().getVotingTerm() == term)
-          && cluster.findLeader().equals(Optional.of(0));
+      if (remainsTrue(() -> cluster.getNode(2).group().getVotingTerm() == term)
+          && cluster.findLeader().equals(Optional.of(0))) {
+        return Optional.empty();
+      }
+      electionRecorder.run();
+      return Optional.of(new AssertionError("node 0 no longer leads in term " + term));
     }
   }
 }

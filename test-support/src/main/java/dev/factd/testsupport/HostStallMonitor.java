@@ -1,9 +1,12 @@
 package dev.factd.testsupport;
 
+import com.google.common.collect.Range;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -15,9 +18,10 @@ public final class HostStallMonitor implements AutoCloseable {
   private static final Duration SLEEP_TIME = Duration.ofMillis(10);
 
   /** Below the 250 ms that start an election, because a host delays its threads unevenly. */
-  public static final Duration MIN_STALL_TIME = Duration.ofMillis(100);
+  private static final Duration MIN_STALL_TIME = Duration.ofMillis(100);
 
   private final AtomicLong stalledNanos = new AtomicLong();
+  private final Queue<Range<Long>> stalls = new ConcurrentLinkedQueue<>();
   private final Thread thread = new Thread(this::measureUntilClosed, "host-stall-monitor");
   private final LongSupplier nanoClock;
   private volatile boolean isClosed;
@@ -42,6 +46,18 @@ public final class HostStallMonitor implements AutoCloseable {
     return Duration.ofNanos(stalledNanos.get());
   }
 
+  long readClock() {
+    return nanoClock.getAsLong();
+  }
+
+  /**
+   * Returns whether a stall overlaps the {@code window} that ends at a time of {@link #readClock}.
+   */
+  boolean hasStalledBefore(long endNanos, Duration window) {
+    return stalls.stream()
+        .anyMatch(Range.closed(endNanos - window.toNanos(), endNanos)::isConnected);
+  }
+
   /** Waits until a stall that is in progress has been counted. */
   @Override
   public void close() {
@@ -56,6 +72,7 @@ public final class HostStallMonitor implements AutoCloseable {
       long nowNanos = nanoClock.getAsLong();
       long delayNanos = nowNanos - previousNanos - SLEEP_TIME.toNanos();
       if (delayNanos >= MIN_STALL_TIME.toNanos()) {
+        stalls.add(Range.closed(previousNanos, nowNanos));
         stalledNanos.addAndGet(delayNanos);
       }
       previousNanos = nowNanos;

@@ -1,15 +1,18 @@
 package dev.factd.systemtests.scenarios;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.factd.testsupport.HostStallMonitor;
+import dev.factd.client.FactdException;
 import dev.factd.testsupport.HostStalls;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /** Repeats scenarios that need one Raft term: a host that stalls for 250 ms starts an election. */
 final class Elections {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
   interface Scenario {
     /** {@code name} is unique to the attempt, for its keys, functions and subscriptions. */
     void runAttempt(String name) throws Exception;
@@ -19,14 +22,33 @@ final class Elections {
 
   /**
    * Runs {@code scenario}, and repeats it after an {@link UnplannedElectionException} if the host
-   * has stalled during the attempt. Any other failure, also a suppressed one, ends the test.
+   * has stalled just before the election. Any other failure, also a suppressed one, ends the test.
    */
-  static void runInOneTerm(String namePrefix, Scenario scenario) throws Exception {
+  static void runInOneTerm(TestCluster cluster, String namePrefix, Scenario scenario)
+      throws Exception {
     AtomicInteger attemptCount = new AtomicInteger();
-    HostStalls.repeatAfterStall(
-        HostStallMonitor.MIN_STALL_TIME,
-        () -> catchElection(namePrefix + attemptCount.incrementAndGet(), scenario),
-        election -> assertThat(election).as("an unplanned election").isEmpty());
+    HostStalls.repeatAfterStalledElection(
+        electionRecorder -> {
+          AtomicReference<List<Long>> knownTerms = new AtomicReference<>(cluster.getTerms());
+          Runnable pollTerms = () -> pollTerms(cluster, knownTerms, electionRecorder);
+          try (BackgroundLoop _ = new BackgroundLoop(POLL_INTERVAL, pollTerms::run)) {
+            return catchElection(namePrefix + attemptCount.incrementAndGet(), scenario);
+          } finally {
+            pollTerms.run();
+          }
+        });
+  }
+
+  private static void pollTerms(
+      TestCluster cluster, AtomicReference<List<Long>> knownTerms, Runnable electionRecorder) {
+    try {
+      List<Long> terms = cluster.getTerms();
+      if (!knownTerms.getAndSet(terms).equals(terms)) {
+        electionRecorder.run();
+      }
+    } catch (FactdException _) {
+      // A stall can time out a status request. The next poll sees the new term.
+    }
   }
 
   static Optional<UnplannedElectionException> catchElection(String name, Scenario scenario)

@@ -35,6 +35,7 @@ class LeaseExpiryTest extends SharedClusterTestBase {
   @ConcurrentTest
   void rejectsEveryRequestOfExpiredLeaseAndKeepsNewerLease() throws Exception {
     runInOneTerm(
+        cluster,
         "taken",
         name -> {
           NoticeRecorder notices = new NoticeRecorder();
@@ -59,6 +60,7 @@ class LeaseExpiryTest extends SharedClusterTestBase {
   @ConcurrentTest
   void rejectsEveryRequestOfExpiredLeaseWithoutNewerLease() throws Exception {
     runInOneTerm(
+        cluster,
         "expired",
         name -> {
           NoticeRecorder notices = new NoticeRecorder();
@@ -80,6 +82,7 @@ class LeaseExpiryTest extends SharedClusterTestBase {
   void rejectsCommitOfPausedProcessAfterAnotherWorkerCommitted(@TempDir Path directory)
       throws Exception {
     runInOneTerm(
+        cluster,
         "replaced",
         name -> {
           NoticeRecorder notices = new NoticeRecorder();
@@ -105,6 +108,7 @@ class LeaseExpiryTest extends SharedClusterTestBase {
   @ConcurrentTest
   void rejectsCommitOfPausedProcessByExpiryAlone(@TempDir Path directory) throws Exception {
     runInOneTerm(
+        cluster,
         "alone",
         name -> {
           NoticeRecorder notices = new NoticeRecorder();

@@ -41,6 +41,7 @@ class RepairTest extends SharedClusterTestBase {
   @ConcurrentTest
   void rejectsFirstCommitWhoseInputChangedDuringComputation() throws Exception {
     runInOneTerm(
+        cluster,
         "lost",
         name -> {
           client.put(name + "/rate", encodeNumber(1));

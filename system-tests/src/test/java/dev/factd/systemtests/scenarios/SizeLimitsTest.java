@@ -145,6 +145,7 @@ class SizeLimitsTest extends SharedClusterTestBase {
   @Test
   void serverTruncatesFailureMessage() throws Exception {
     runInOneTerm(
+        cluster,
         "manual",
         name -> {
           client.define(createDefinition(name, name));

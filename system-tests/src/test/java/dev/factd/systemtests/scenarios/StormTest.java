@@ -21,8 +21,6 @@ import com.google.protobuf.ByteString;
 import dev.factd.client.FactdClient;
 import dev.factd.client.NoticeConsumer;
 import dev.factd.protocol.LookupResult;
-import dev.factd.protocol.ReplicaStatus;
-import dev.factd.protocol.ShardStatus;
 import dev.factd.systemtests.scenarios.ManualWorker.Claim;
 import dev.factd.worker.FactFunction;
 import dev.factd.worker.Worker;
@@ -36,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
@@ -57,7 +54,7 @@ class StormTest extends SharedClusterTestBase {
     }
     try (Storm storm = new Storm("wide", 250_000, copyEvidence("wide/rate"))) {
       storm.repairAll();
-      runInOneTerm("renewed", name -> checkOtherRequestsDuringStorm(storm, name));
+      runInOneTerm(cluster, "renewed", name -> checkOtherRequestsDuringStorm(storm, name));
     }
   }
 
@@ -66,7 +63,7 @@ class StormTest extends SharedClusterTestBase {
     cluster.waitUntilBalanced();
     try (ManualWorker worker = new ManualWorker(cluster, name);
         Channels channels = new Channels(cluster)) {
-      List<Long> terms = getTerms();
+      List<Long> terms = cluster.getTerms();
       Claim claim = worker.claimLease();
       try (BackgroundLoop _ =
               new BackgroundLoop(
@@ -83,7 +80,7 @@ class StormTest extends SharedClusterTestBase {
         storm.repairAll();
       }
       assertThat(worker.sendResult(claim, RESULT_KIND_COMMIT, 0)).isEqualTo(OUTCOME_ACCEPTED);
-      requireSameTerms(terms, getTerms());
+      requireSameTerms(terms, cluster.getTerms());
     }
   }
 
@@ -116,18 +113,9 @@ class StormTest extends SharedClusterTestBase {
             .check(HealthCheckRequest.getDefaultInstance())
             .getStatus();
     if (status != ServingStatus.SERVING) {
-      requireSameTerms(terms, getTerms());
+      requireSameTerms(terms, cluster.getTerms());
     }
     assertThat(status).isEqualTo(ServingStatus.SERVING);
-  }
-
-  /** Returns the Raft term of every replica of every group. */
-  private List<Long> getTerms() {
-    return Stream.concat(
-            cluster.getPinnedClients().stream().map(node -> node.getNodeStatus().getRoot()),
-            cluster.getShardStatuses().stream().map(ShardStatus::getReplica))
-        .map(ReplicaStatus::getTerm)
-        .toList();
   }
 
   /** Facts whose value is the rate, with their workers and their subscriber. */

@@ -130,6 +130,15 @@ final class TestCluster implements AutoCloseable {
         .map(status -> new Replica(node, status.getReplica()));
   }
 
+  /** Returns the Raft term of every replica of every group. */
+  List<Long> getTerms() {
+    return Stream.concat(
+            pinnedClients.stream().map(node -> node.getNodeStatus().getRoot()),
+            getShardStatuses().stream().map(ShardStatus::getReplica))
+        .map(ReplicaStatus::getTerm)
+        .toList();
+  }
+
   /** Returns the status of every replica of every shard. */
   List<ShardStatus> getShardStatuses() {
     return pinnedClients.stream()
