@@ -222,6 +222,22 @@ class ReopenedReplicaTest {
     assertThat(survivor.rejoin.mayVote(2, 4, hosts.get(2).lastEntry)).isTrue();
   }
 
+  /** Node 0 took over in term 5, and no other node has received a message of that term. */
+  @Test
+  void survivorThatHasForgottenItsTakeoverAdoptsItsTerm() {
+    Members demoted = new Members(List.of(0, 2), List.of());
+    CommittedMembers known = CommittedMembers.createFounding(NEW_MEMBERS);
+    ScriptedHost survivor = openReplica(0, 4, demoted, known, Set.of());
+    survivor.rejoin.updateTakeover(new Takeover(5, 0, 3, 0));
+    openReplica(2, 4, demoted, known, Set.of()).rejoin.trustDisk();
+    openReplica(3, 2, NEW_MEMBERS, known, Set.of());
+
+    runRoundsAmong(Set.of(0, 2, 3));
+
+    assertThat(survivor.rejoin.mayVote(2, 5, hosts.get(2).lastEntry)).isFalse();
+    assertThat(survivor.rejoin.mayVote(2, 6, hosts.get(2).lastEntry)).isTrue();
+  }
+
   /** Otherwise a paused survivor would drop the voters that were added since. */
   @Test
   void lateSurvivorDoesNotForceMembersAfterTheEpochHasStarted() {

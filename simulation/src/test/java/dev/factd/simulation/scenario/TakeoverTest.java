@@ -167,6 +167,24 @@ class TakeoverTest {
     }
   }
 
+  /** A process that another has replaced can read the grant, but passes no barrier. */
+  @SeededTest
+  void survivorThatPassesNoBarrierDoesNotTakeOver(long seed) {
+    try (Fixture fixture = Fixture.start(seed)) {
+      TestCluster context = fixture.context;
+      fixture.replaceFailedVoter();
+      context.waitUntil(() -> isGrantPending(fixture, fixture.survivorId));
+
+      context.network.dropMessages(matchNode(fixture.survivorId, Network.PEER_CHANNEL));
+      context.runFor(3_000);
+
+      assertThat(fixture.getSurvivor().getMembership().listAllVoters())
+          .doesNotContain(fixture.partnerId);
+      context.healNetwork();
+      context.waitUntil(() -> fixture.listVoters().contains(fixture.partnerId));
+    }
+  }
+
   @SeededTest
   void survivorThatHasForgottenACompletedTakeoverWaitsForThePartner(long seed) {
     try (Fixture fixture = Fixture.start(seed)) {
@@ -174,7 +192,7 @@ class TakeoverTest {
       fixture.replaceFailedVoter();
       String key = fixture.defineFact("after/");
       fixture.context.runFor(1_000);
-      assertThat(isGrantPending(fixture)).isFalse();
+      assertThat(isGrantPending(fixture, fixture.partnerId)).isFalse();
 
       fixture.assertOldSurvivorWaitsForThePartner(oldDisk);
 
@@ -193,7 +211,7 @@ class TakeoverTest {
       fixture.context.network.dropMessages(matchNode(fixture.survivorId, Network.PEER_CHANNEL));
       fixture.context.waitUntil(() -> fixture.listVoters().contains(fixture.partnerId));
       fixture.context.runFor(100);
-      assertThat(isGrantPending(fixture)).isTrue();
+      assertThat(isGrantPending(fixture, fixture.partnerId)).isTrue();
 
       fixture.assertOldSurvivorWaitsForThePartner(oldDisk);
     }
@@ -263,9 +281,8 @@ class TakeoverTest {
     }
   }
 
-  private static boolean isGrantPending(Fixture fixture) {
-    return TakeoverPlanner.getTakeover(
-            fixture.getConsensus().getSavedLayout(fixture.partnerId), fixture.shard)
+  private static boolean isGrantPending(Fixture fixture, int nodeId) {
+    return TakeoverPlanner.getTakeover(fixture.getConsensus().getSavedLayout(nodeId), fixture.shard)
         .isPending();
   }
 }
