@@ -11,4 +11,4 @@ only a run shows that. Those runs are now 5 s apart, plus 10 ms for each stale f
 
 **Cost.** More runs that cannot commit: under a feed, at most 100 a second in a shard with up to 5,500 stale facts. The timers cover 1,024 keys with 1,024 facts each, and 16,384 facts in all. Other facts wait for the shard's timer.
 
-**Tests.** `GuardTest.switchEndsABlockBesideAFeed` and `feedThatEndsABlockIsNoticedWithinSeconds`.
+**Tests.** `GuardTest.switchEndsABlockBesideAFeed` and `feedThatEndsABlockIsNoticedWithinSeconds`. `feedThatEndsABlockIsNoticedAsSoonAsASingleWrite` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cost and limits.** 64 KiB a node. The refusal remains for a fact that shares a range with a deleted one, as is likely after thousands of deletes, and for a revision from before the snapshot that the node has loaded.
 
-**Test.** `DefineRetryTest`.
+**Test.** `DefineRetryTest`. `retrySucceedsAfterASweepOfAKeyInTheSameHashRange` is expected to fail: an exact answer needs memory for each deleted fact.

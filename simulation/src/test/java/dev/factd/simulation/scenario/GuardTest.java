@@ -5,6 +5,7 @@ import static dev.factd.protocol.FactStatus.FACT_STATUS_VALID;
 import static dev.factd.protocol.RepairState.REPAIR_STATE_INPUT_GUARDED;
 import static dev.factd.simulation.scenario.Inspections.listDependents;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
@@ -19,11 +20,13 @@ import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.oracle.HistoryChecker;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No repair reads evidence with a guarded prefix. */
 class GuardTest {
@@ -205,6 +208,21 @@ class GuardTest {
 
   @Test
   void feedThatEndsABlockIsNoticedWithinSeconds() {
+    assertThat(commitsDuringFeed(7_000)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "under a feed, guarded facts run again at most every 5 s",
+      withExceptions = OpenBugException.class)
+  void feedThatEndsABlockIsNoticedAsSoonAsASingleWrite() {
+    boolean hasCommitted = commitsDuringFeed(2_500);
+
+    assertBugIsFixed(() -> assertThat(hasCommitted).isTrue());
+  }
+
+  /** Each value of the feed ends the fact's need for the guarded record. */
+  private static boolean commitsDuringFeed(int durationMillis) {
     try (TestCluster context = new TestCluster(1)) {
       context.putEvidence(GUARD_KEY, 1);
       context.putEvidence("rate", 0);
@@ -216,9 +234,9 @@ class GuardTest {
       context.startWorker();
       context.runFor(2_000);
 
-      runFeed(context, 7_000, 100);
+      runFeed(context, durationMillis, 100);
 
-      assertThat(context.cluster.getHistory().getNotices("switched")).isNotEmpty();
+      return !context.cluster.getHistory().getNotices("switched").isEmpty();
     }
   }
 

@@ -8,6 +8,7 @@ import static dev.factd.simulation.scenario.Inspections.selectDependents;
 import static dev.factd.simulation.scenario.Inspections.setVersion;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_LEADER;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.protocol.Change;
@@ -20,10 +21,12 @@ import dev.factd.simulation.client.Job;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.runtime.Scheduler;
+import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A listing has every fact that matches from its first page to its last. */
 class ListingCompletenessTest {
@@ -66,6 +69,24 @@ class ListingCompletenessTest {
           new ArrayList<>(listKeys(context, request.setCursor(firstPage.getNextCursor())));
       firstPage.getFactsList().stream().map(ListedFact::getKey).forEach(listed::add);
       assertThat(listed.stream().sorted().toList()).isEqualTo(keys.stream().sorted().toList());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the leader knows what an unfinished run has read",
+      withExceptions = OpenBugException.class)
+  void factWithAnUnfinishedRunStaysADependentAfterAnElection() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.defineQuote();
+      ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+      worker.takeJob();
+      assertThat(listDependents(context, KEY_KIND_EVIDENCE, "rate")).containsExactly("quote");
+
+      context.electLeader(SHARD_GROUP, 1);
+      List<String> dependents = listDependents(context, KEY_KIND_EVIDENCE, "rate");
+
+      assertBugIsFixed(() -> assertThat(dependents).containsExactly("quote"));
     }
   }
 

@@ -9,6 +9,7 @@ import static dev.factd.simulation.scenario.Inspections.listDependents;
 import static dev.factd.simulation.scenario.Inspections.waitForRepairs;
 import static dev.factd.simulation.scenario.TestCluster.FUNCTION;
 import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -22,11 +23,13 @@ import dev.factd.protocol.ResultKind;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More facts are FAILED or blocked than a node may have tasks. */
 class TaskWindowTest {
@@ -120,6 +123,25 @@ class TaskWindowTest {
       context.putEvidence("vat", 1);
 
       assertThat(context.collectNotices(quote)).hasSize(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each probe that returns gives the cycle's origin a task again",
+      withExceptions = OpenBugException.class)
+  void failedCycleKeepsNoTask() {
+    try (TestCluster context = new TestCluster(1)) {
+      context.defineFact("quote", Key.ofFact("price"));
+      context.defineFact("price", Key.ofFact("quote"));
+      context.startWorker();
+      context.runFor(20_000);
+      assertThat(getLeaderStatus(context).getFunctions(0).getFailedCount()).isEqualTo(2);
+
+      for (int sampleIndex = 0; sampleIndex < 20; sampleIndex++) {
+        assertBugIsFixed(() -> assertThat(getLeaderStatus(context).getTaskCount()).isZero());
+        context.runFor(500);
+      }
     }
   }
 
