@@ -33,6 +33,12 @@ final class StarvedTasks {
   /** Nearly the longest hold of a hot key. Two misses this far apart have cost a whole window. */
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
+  /**
+   * The windows of a chain's shards end at slightly different times, and the first hold stops the
+   * misses on the others. So a miss this long before the end of a window counts as one at its end.
+   */
+  private static final long MAX_WINDOW_SKEW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** If a task misses for this long before its turn, too many miss for priority alone to help. */
   private static final long MAX_UNPROTECTED_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -72,6 +78,7 @@ final class StarvedTasks {
     long startNanos;
     boolean isOverdue;
     boolean hasPriority;
+    boolean hasLateMiss;
     boolean holdsWrites;
     boolean needsLongHold;
     // Null until the shard has the capacity to hold them.
@@ -81,6 +88,14 @@ final class StarvedTasks {
 
     Protection(long startNanos) {
       this.startNanos = startNanos;
+    }
+
+    void startHoldIfDue(long now) {
+      if (!holdsWrites && hasLateMiss && now - startNanos >= WINDOW_NANOS) {
+        holdsWrites = true;
+        hasMissed = true;
+        startNanos = now;
+      }
     }
   }
 
@@ -179,10 +194,8 @@ final class StarvedTasks {
     }
     Protection protection = protections.get(task);
     if (protection != null) {
-      if (!protection.holdsWrites && now - protection.startNanos >= WINDOW_NANOS) {
-        protection.holdsWrites = true;
-        protection.startNanos = now;
-      }
+      protection.hasLateMiss |= now - protection.startNanos >= WINDOW_NANOS - MAX_WINDOW_SKEW_NANOS;
+      protection.startHoldIfDue(now);
       protection.hasMissed = protection.holdsWrites;
     } else if (history.hasFailedProtection
         && now - history.protectionEndNanos < RETRY_DELAY_NANOS) {
@@ -314,6 +327,7 @@ final class StarvedTasks {
       return 0;
     }
     Protection protection = Objects.requireNonNull(protections.get(task));
+    protection.startHoldIfDue(now);
     if (protection.holdsWrites && protection.keys == null) {
       protection.startNanos = now;
       protection.keys = mayAddClosure && heldKeys.canAddClosure(now) ? heldKeys.addClosure() : null;

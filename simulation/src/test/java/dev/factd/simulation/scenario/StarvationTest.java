@@ -113,6 +113,7 @@ class StarvationTest {
     }
   }
 
+  /** Two windows of 0.9 s precede the hold, in which all five levels run once. */
   @SeededTest
   void chainCommitsWhileItsManyRatesChangeInTurn(long seed) {
     try (TestCluster context = new TestCluster(seed, 3)) {
@@ -124,7 +125,7 @@ class StarvationTest {
       assertThat(
               runChurn(context, 20, keys, index -> List.of(rates.get(index % rates.size())))
                   .longestGapMillis)
-          .isLessThan(7_000);
+          .isLessThan(5_000);
     }
   }
 
