@@ -30,7 +30,7 @@ final class RolloutCounts {
           .map(RolloutProgress::getEffects)
           .reduce(RolloutCounts::addEffects)
           .ifPresent(sum::setEffects);
-      acceptFailuresIfDue(rollout, shards);
+      acceptFailuresIfDue(rollout, shards, sum.getEffects());
     }
     for (int shard = 0; shard < shards.size(); shard++) {
       RolloutProgress part = shards.get(shard);
@@ -68,12 +68,14 @@ final class RolloutCounts {
 
   /** The first report after the start or a resumption sets the accepted failures. */
   private static void acceptFailuresIfDue(
-      RolloutRow.Builder rollout, List<RolloutProgress> shards) {
+      RolloutRow.Builder rollout, List<RolloutProgress> shards, RolloutEffects sum) {
     if (rollout.getAcceptedVersionsCount() == 0) {
-      if (!rollout.getTracksEffects()) {
+      if (!rollout.getTracksEffects() && rollout.hasAcceptedFailedCount()) {
         // A count from feature level 0 lacks the facts with an undefined input.
-        rollout.setTracksEffects(true).clearAcceptedFailedCount();
+        rollout.setAcceptedFailedCount(
+            rollout.getAcceptedFailedCount() + sum.getUndefinedInputCount());
       }
+      rollout.setTracksEffects(true);
       for (int shard = 0; shard < shards.size(); shard++) {
         rollout.putAcceptedVersions(shard, shards.get(shard).getEffects().getAcceptedVersion());
       }
