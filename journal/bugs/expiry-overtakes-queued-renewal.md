@@ -8,7 +8,7 @@
 And an expiry ended the holds of its key, but the coalescer knows only a staged write's own keys.
 
 **Fix.** An expiry waits for the queued writes that name its key (`QueuedKeys`), and for queued staged writes. It ends the holds of all staged writes.
-Other expiries no longer wait for the backlog.
+Other expiries no longer wait for the backlog. That wait [ends after 1 s](expiry-waits-for-abandoned-writes.md).
 
 | Rejected option | Why |
 | --- | --- |

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Counts the queued writes of each key, and delays an action until the earlier ones have left, in
@@ -19,10 +20,12 @@ final class QueuedKeys {
   /** Waits for {@code remainingCount} changes of the writes before {@code endSequence}. */
   private static final class Waiter {
     final long endSequence;
+    final long timeoutNanos;
     final Runnable action;
     int remainingCount;
 
-    Waiter(long endSequence, int remainingCount, Runnable action) {
+    Waiter(long endSequence, long timeoutNanos, int remainingCount, Runnable action) {
+      this.timeoutNanos = timeoutNanos;
       this.endSequence = endSequence;
       this.remainingCount = remainingCount;
       this.action = action;
@@ -41,13 +44,14 @@ final class QueuedKeys {
   }
 
   /**
-   * Runs {@code action} once the key's present writes, all before {@code endSequence}, are gone.
+   * Runs {@code action} once the key's present writes, all before {@code endSequence}, are gone, or
+   * at the time {@code timeoutNanos}.
    */
-  void runAfterKey(long keyHash, long endSequence, Runnable action) {
+  void runAfterKey(long keyHash, long endSequence, long timeoutNanos, Runnable action) {
     if (changeCounts.containsKey(keyHash)) {
       waitersByKey
           .computeIfAbsent(keyHash, _ -> new ArrayList<>(1))
-          .add(new Waiter(endSequence, changeCounts.get(keyHash), action));
+          .add(new Waiter(endSequence, timeoutNanos, changeCounts.get(keyHash), action));
     } else {
       action.run();
     }
@@ -60,6 +64,28 @@ final class QueuedKeys {
     dueActions.forEach(Runnable::run);
   }
 
+  void runTimedOutActions(long nowNanos) {
+    List<Runnable> dueActions = new ArrayList<>();
+    waitersByKey
+        .values()
+        .removeIf(
+            waiters ->
+                takeActions(waiters, waiter -> nowNanos - waiter.timeoutNanos >= 0, dueActions));
+    dueActions.forEach(Runnable::run);
+  }
+
+  /** Moves the actions of the due waiters to {@code output}. Returns whether no waiter remains. */
+  private static boolean takeActions(
+      List<Waiter> waiters, Predicate<Waiter> isDue, List<Runnable> output) {
+    for (Waiter waiter : waiters) {
+      if (isDue.test(waiter)) {
+        output.add(waiter.action);
+      }
+    }
+    waiters.removeIf(isDue);
+    return waiters.isEmpty();
+  }
+
   private void removeChange(long keyHash, long sequence, List<Runnable> dueActions) {
     if (changeCounts.addTo(keyHash, -1) == 1) {
       changeCounts.remove(keyHash);
@@ -69,12 +95,9 @@ final class QueuedKeys {
       return;
     }
     for (Waiter waiter : waiters) {
-      if (sequence < waiter.endSequence && --waiter.remainingCount == 0) {
-        dueActions.add(waiter.action);
-      }
+      waiter.remainingCount -= sequence < waiter.endSequence ? 1 : 0;
     }
-    waiters.removeIf(waiter -> waiter.remainingCount == 0);
-    if (waiters.isEmpty()) {
+    if (takeActions(waiters, waiter -> waiter.remainingCount == 0, dueActions)) {
       waitersByKey.remove(keyHash);
     }
   }

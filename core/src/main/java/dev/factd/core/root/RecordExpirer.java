@@ -55,6 +55,7 @@ final class RecordExpirer {
   }
 
   void tick() {
+    leader.queueTimedOutExpiries();
     long maxBucketCount = DeadlineTable.MAX_BUCKETS_PER_STEP + creditCount;
     long maxExpiryCount =
         Math.clamp(MAX_UNAPPLIED_COUNT - unappliedCount, 0, MAX_EXPIRIES_PER_TICK) + creditCount;

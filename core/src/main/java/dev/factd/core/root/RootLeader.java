@@ -230,7 +230,11 @@ final class RootLeader {
   }
 
   void addExpiries(List<Expiry> expiries) {
-    backlog.addExpiries(expiries);
+    backlog.addExpiries(expiries, loop.getNanoTime());
+  }
+
+  void queueTimedOutExpiries() {
+    backlog.passTimedOutExpiries(loop.getNanoTime());
   }
 
   /** The held writes of a record go first. If one of them renews it, the expiry has no effect. */

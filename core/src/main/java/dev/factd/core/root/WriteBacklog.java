@@ -5,6 +5,7 @@ import dev.factd.core.wire.Expiry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -13,6 +14,9 @@ import java.util.function.Consumer;
  */
 final class WriteBacklog {
   private static final int QUANTUM_BYTES = 4096;
+
+  /** A queued write is unacknowledged, and may not renew the record, which lookups still see. */
+  private static final long MAX_EXPIRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record QueuedWrite(long sequence, FlatWrite write) {}
 
@@ -69,17 +73,28 @@ final class WriteBacklog {
   }
 
   /** Passes each expiry to its sink after the queued writes that may renew its record. */
-  void addExpiries(List<Expiry> expiries) {
+  void addExpiries(List<Expiry> expiries, long nowNanos) {
     writes.forEachNewestItem(
         queued -> queued.sequence() >= indexedSequence, queued -> keys.addWrite(queued.write()));
     indexedSequence = nextSequence;
+    long timeoutNanos = nowNanos + MAX_EXPIRY_DELAY_NANOS;
     keys.runAfterKey(
-        QueuedKeys.STAGED_KEY_HASH, indexedSequence, () -> expiries.forEach(this::addExpiry));
+        QueuedKeys.STAGED_KEY_HASH,
+        indexedSequence,
+        timeoutNanos,
+        () -> expiries.forEach(expiry -> addExpiry(expiry, timeoutNanos)));
     passDueExpiries();
   }
 
-  private void addExpiry(Expiry expiry) {
-    keys.runAfterKey(expiry.getKeyHash(), indexedSequence, () -> dueExpiries.add(expiry));
+  private void addExpiry(Expiry expiry, long timeoutNanos) {
+    keys.runAfterKey(
+        expiry.getKeyHash(), indexedSequence, timeoutNanos, () -> dueExpiries.add(expiry));
+  }
+
+  /** Passes the expiries that have waited for {@link #MAX_EXPIRY_DELAY_NANOS}. */
+  void passTimedOutExpiries(long nowNanos) {
+    keys.runTimedOutActions(nowNanos);
+    passDueExpiries();
   }
 
   /** Passes the next write to the sink. The backlog must not be empty. */

@@ -85,6 +85,29 @@ class RecordExpirerTest {
     assertThat(state.table.isTombstone(KeyHash.of(KeyHash.EVIDENCE, "rate0"))).isTrue();
   }
 
+  /**
+   * A queued write may change the value or be refused, so the record must not outlast the queue.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiryWaitsAtMostASecondForAWriteInTheBacklog(boolean isStaged) throws Exception {
+    submitPuts("rate", 1, 100);
+    WriteRequest.Builder refused = createPuts("rate", 1, 60_000);
+    refused.addConditionsBuilder().setKey("other").setVersion(999);
+    if (isStaged) {
+      stageChanges(refused);
+    }
+    applyEntries();
+
+    submitLargeWrites(1, 200);
+    submitWrite(refused.build());
+    runTicks(115);
+    applyEntries();
+
+    assertThat(state.table.isTombstone(KeyHash.of(KeyHash.EVIDENCE, "rate0"))).isTrue();
+    assertThat(getVersion("rate0")).isLessThan(getVersion("large/1/100/0"));
+  }
+
   @Test
   void expiryFollowsARefusedRenewalInTheBacklog() throws Exception {
     submitPuts("rate", 1, 100);
