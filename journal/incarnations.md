@@ -42,7 +42,7 @@ its next start has the greater generation.
 - A hello and a relayed frame carry 29 bytes for each node. A relayed frame always has the whole table, because a relay may lose earlier frames.
 - A restarted replica does not count a peer whose disk hangs.
 - Replaced processes that form a majority among themselves cannot be stopped by anyone who does not reach them.
-- A machine that is reverted to a snapshot of its memory keeps its incarnation.
+- A machine that is reverted to a snapshot of its memory keeps its incarnation, and needs [another check](bugs/reverted-memory.md).
 
 ## Wrong guess
 

@@ -28,7 +28,7 @@ any leader of such a term starts an epoch. A node accepted its own drop only fro
 
 **What remains.** A majority that the probe cannot reach keeps serving until it reaches a survivor. A listed node that has no layout, or
 that lacks the flag, filters nothing, so it can still pass the term on; the dropped nodes then exit at their first contact, unless
-each side has dropped the other.
+each side has dropped the other. The forced nodes now [wait for every flag](listed-node-without-the-flag.md).
 
 **Tests.** `ForcedMembersTest`, `ForcedMembersCheckTest`, `MemberProbeTest`, `UnlistedNodeTest`,
 `RejoinTest.ignoredNodesDoNotAdoptTheTermOfARecovery`, `ClusterSummaryTest.twoRootLeadersAreAProblem`.

@@ -15,7 +15,7 @@ node that restarts catches up with the other voters first.
 **Incomplete first fix.** It checked only direct connections. An independent reviewer (a model) lost the write again: a node that had just started, and so knew no
 successor, relayed for the old process. A relayed frame now names its origin's process, and its receiver applies and updates the same list.
 
-**Remaining.** A machine that is reverted to a snapshot of its memory keeps its process id.
+**Remaining.** A machine that is reverted to a snapshot of its memory keeps its process id, and needs [another check](reverted-memory.md).
 
 **Cost.** A replaced process must be restarted before it is accepted again. A relayed frame has 8 more bytes.
 

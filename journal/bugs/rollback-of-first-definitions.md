@@ -26,6 +26,7 @@ Three nodes and a client on four cores of a busy machine, in two alternating run
 | 300,000 definitions | 1.96 and 2.11 s | 2.13 and 1.99 s |
 
 **What remains.** A commit from the last second before the copies' end goes unnoticed. It is computed again from the same evidence, but may get another version.
+`ShardWriteMarkerTest.positionRevealsARollbackOfTheLastCommit` is expected to fail, and [the options](../undetected-recoveries.md#k8-the-commits-of-the-last-second) are recorded.
 
 **Tests.** `RolledBackClusterTest.runningClientIsRefusedAfterARollbackOfAFirstDefinition`, which was an expected failure, and `ShardWriteMarkerTest`.
 Two tests defined a fact while they blocked or delayed the root log. They now do so without waiting for the response.

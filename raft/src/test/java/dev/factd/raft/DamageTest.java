@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.consensus.rejoin.RecoveryOverride;
+import dev.factd.raft.storage.GroupStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -25,7 +26,8 @@ class DamageTest {
     CORRUPT_SNAPSHOT,
     MISSING_TERM,
     MISSING_SNAPSHOT,
-    MISSING_LOG
+    MISSING_LOG,
+    REVERTED_PROCESS
   }
 
   @TempDir Path directory;
@@ -289,6 +291,7 @@ class DamageTest {
       case MISSING_TERM -> Files.delete(termFile);
       case MISSING_SNAPSHOT -> deleteFiles(cluster, "snapshot");
       case MISSING_LOG -> deleteFiles(cluster, "segment");
+      case REVERTED_PROCESS -> GroupStorage.markReverted(cluster.getDataDirectory(0));
     }
     cluster.startNodes(0);
     return cluster;

@@ -269,7 +269,22 @@ final class Server {
         config,
         loops.getNodeIoLoop(),
         new IncarnationFile(options.dataDirectory),
-        this::haltReplacedProcess);
+        this::haltReplacedProcess,
+        this::haltRevertedProcess);
+  }
+
+  private void haltRevertedProcess(int peerId) {
+    IOException error =
+        new IOException(
+            "Node "
+                + peerId
+                + " knows a later state of this process, so its machine was reverted to a snapshot of its memory. Its replicas count as damaged at the next start");
+    try {
+      GroupStorage.markReverted(options.dataDirectory);
+    } catch (IOException e) {
+      error.addSuppressed(e);
+    }
+    FatalErrors.haltProcess(error);
   }
 
   private void haltReplacedProcess() {

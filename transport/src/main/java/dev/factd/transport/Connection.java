@@ -23,19 +23,22 @@ import org.jspecify.annotations.Nullable;
 abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
   private static final long READ_TIMEOUT_MILLIS = 4_000;
-  private static final Frame HEARTBEAT = new Frame(Frame.HEARTBEAT_CHANNEL, new byte[0]);
 
   private final TransportConfig config;
   private final ClusterUid clusterUid;
   private final IncarnationTable incarnations;
+  private final RevertDetector revertDetector;
   private final FrameReceiver receiver;
   private @Nullable Hello peerHello;
-  private boolean isHelloSent;
+
+  /** The node to which the hello was sent, or null before that. */
+  private @Nullable Integer receiverId;
 
   Connection(TransportContext transport) {
     this.config = transport.config();
     this.clusterUid = transport.clusterUid();
     this.incarnations = transport.incarnations();
+    this.revertDetector = transport.revertDetector();
     this.receiver = transport.receiver();
   }
 
@@ -65,7 +68,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
                 READ_TIMEOUT_MILLIS, HEARTBEAT_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS));
   }
 
-  final void sendHello(Channel channel, Lane lane, int threadIndex) throws IOException {
+  final void sendHello(Channel channel, int peerId, Lane lane, int threadIndex) throws IOException {
     Hello hello =
         new Hello(
             config.clusterId(),
@@ -74,9 +77,10 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
             incarnations.getAnnouncement(),
             lane,
             config.advertisedAddress(),
-            threadIndex);
+            threadIndex,
+            revertDetector.getReport(peerId));
     channel.writeAndFlush(new Frame(Frame.HELLO_CHANNEL, hello.encode()).encode(channel.alloc()));
-    isHelloSent = true;
+    receiverId = peerId;
   }
 
   @Override
@@ -87,6 +91,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     if (peerHello == null) {
       Hello hello = Hello.decode(frame.payload());
       verifyHello(context.channel(), hello);
+      revertDetector.verifyHello(hello);
       incarnations.mergeAnnouncement(hello.senderId(), hello.announcement());
       onHello(context.channel(), hello);
       peerHello = hello;
@@ -98,7 +103,10 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
       incarnations.mergeAnnouncement(peerHello.senderId(), peerHello.announcement());
     }
     verifyIsNotReplaced(peerHello);
-    if (frame.channel() != Frame.HEARTBEAT_CHANNEL) {
+    revertDetector.countFrame(peerHello.senderId());
+    if (frame.channel() == Frame.HEARTBEAT_CHANNEL) {
+      revertDetector.recordHeartbeat(peerHello, frame);
+    } else {
       receiver.receiveFrame(peerHello, frame);
     }
   }
@@ -140,8 +148,8 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
       if (idleEvent.state() == IdleState.READER_IDLE) {
         exceptionCaught(
             context, new SocketTimeoutException("no data for " + READ_TIMEOUT_MILLIS + " ms"));
-      } else if (isHelloSent && context.channel().isWritable()) {
-        context.writeAndFlush(HEARTBEAT.encode(context.alloc()));
+      } else if (receiverId != null && context.channel().isWritable()) {
+        context.writeAndFlush(revertDetector.createHeartbeat(receiverId).encode(context.alloc()));
       }
     }
   }

@@ -9,6 +9,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.UUID;
 
 /** The first frame in each direction of a connection. Later versions may only append fields. */
 @SuppressWarnings("EnumOrdinal") // The order of the lanes is part of the wire format.
@@ -19,7 +20,8 @@ record Hello(
     Announcement announcement,
     Lane lane,
     String advertisedAddress,
-    int threadIndex) {
+    int threadIndex,
+    RevertDetector.Report receiverReport) {
   /** The {@code threadIndex} of a lane's connection, as opposed to one of {@link GroupLinks}. */
   static final int NO_THREAD = -1;
 
@@ -33,7 +35,15 @@ record Hello(
       Announcement announcement,
       Lane lane,
       String advertisedAddress) {
-    this(clusterId, clusterUid, senderId, announcement, lane, advertisedAddress, NO_THREAD);
+    this(
+        clusterId,
+        clusterUid,
+        senderId,
+        announcement,
+        lane,
+        advertisedAddress,
+        NO_THREAD,
+        RevertDetector.Report.NONE);
   }
 
   Incarnation getIncarnation() {
@@ -41,7 +51,15 @@ record Hello(
   }
 
   Hello withAnnouncement(Announcement newer) {
-    return new Hello(clusterId, clusterUid, senderId, newer, lane, advertisedAddress, threadIndex);
+    return new Hello(
+        clusterId,
+        clusterUid,
+        senderId,
+        newer,
+        lane,
+        advertisedAddress,
+        threadIndex,
+        receiverReport);
   }
 
   byte[] encode() throws IOException {
@@ -57,6 +75,9 @@ record Hello(
     output.writeByte(lane.ordinal());
     output.writeUTF(advertisedAddress);
     output.writeByte(threadIndex);
+    output.writeLong(receiverReport.processId().getMostSignificantBits());
+    output.writeLong(receiverReport.processId().getLeastSignificantBits());
+    output.writeLong(receiverReport.frameCount());
     return bytes.toByteArray();
   }
 
@@ -95,6 +116,14 @@ record Hello(
         announcement,
         Lane.values()[laneIndex],
         advertisedAddress,
-        threadIndex);
+        threadIndex,
+        readReport(input));
+  }
+
+  /** The hello of release 0.6.0 ends before the report. */
+  private static RevertDetector.Report readReport(DataInputStream input) throws IOException {
+    return input.available() == 0
+        ? RevertDetector.Report.NONE
+        : new RevertDetector.Report(new UUID(input.readLong(), input.readLong()), input.readLong());
   }
 }

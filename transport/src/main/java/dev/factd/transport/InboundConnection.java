@@ -25,7 +25,7 @@ final class InboundConnection extends Connection {
       verifyIsNotReplaced(hello);
     } catch (ProtocolException e) {
       // The answer makes a replaced process exit, and a new one raise its generation.
-      sendHello(channel, hello.lane(), hello.threadIndex());
+      sendHello(channel, hello.senderId(), hello.lane(), hello.threadIndex());
       throw e;
     }
     peers.verifyProcess(hello);
@@ -46,7 +46,7 @@ final class InboundConnection extends Connection {
   }
 
   private void completeHandshake(Channel channel, Hello hello) throws IOException {
-    sendHello(channel, hello.lane(), hello.threadIndex());
+    sendHello(channel, hello.senderId(), hello.lane(), hello.threadIndex());
     Peer peer = peers.getPeer(hello.senderId());
     if (peer != null && hello.senderId() < transport.config().nodeId()) {
       OutboundLink link =
@@ -75,7 +75,7 @@ final class InboundConnection extends Connection {
   /** Answers, so that the other node can log the mismatch too. */
   @Override
   void onForeignHello(Channel channel, Hello hello) throws IOException {
-    sendHello(channel, hello.lane(), hello.threadIndex());
+    sendHello(channel, hello.senderId(), hello.lane(), hello.threadIndex());
   }
 
   @Override

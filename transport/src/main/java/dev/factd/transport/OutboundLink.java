@@ -127,6 +127,7 @@ final class OutboundLink {
         new SendQueue(
             connectedChannel,
             transport.incarnations(),
+            () -> transport.revertDetector().createHeartbeat(peer.getNodeId()),
             lane == Lane.BARRIER ? () -> 0 : transport.flushIntervalNanos()::get),
         processId);
   }
@@ -227,7 +228,7 @@ final class OutboundLink {
 
     @Override
     public void channelActive(ChannelHandlerContext context) throws IOException {
-      sendHello(context.channel(), lane, threadIndex);
+      sendHello(context.channel(), peer.getNodeId(), lane, threadIndex);
     }
 
     @Override

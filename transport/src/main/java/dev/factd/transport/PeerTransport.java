@@ -30,6 +30,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,22 +56,41 @@ public final class PeerTransport implements Closeable {
 
   /** Creates a transport that stores nothing, and is only disconnected once it is replaced. */
   public PeerTransport(TransportConfig config, EventLoop barrierLoop) {
-    this(config, barrierLoop, IncarnationStore.NONE, () -> {});
+    this(config, barrierLoop, IncarnationStore.NONE, () -> {}, _ -> {});
   }
 
   /**
    * @param barrierLoop an NIO loop, which the caller shuts down after {@link #close}
    * @param replacementHandler see {@link IncarnationTable.Host#onReplaced}
+   * @param revertHandler gets the id of a peer that knows a later state of this process, which was
+   *     therefore reverted to a snapshot of its memory, and should exit
    */
   public PeerTransport(
       TransportConfig config,
       EventLoop barrierLoop,
       IncarnationStore store,
-      Runnable replacementHandler) {
+      Runnable replacementHandler,
+      IntConsumer revertHandler) {
+    this(
+        config,
+        barrierLoop,
+        store,
+        replacementHandler,
+        revertHandler,
+        Incarnation.create(System.currentTimeMillis(), new SecureRandom()));
+  }
+
+  PeerTransport(
+      TransportConfig config,
+      EventLoop barrierLoop,
+      IncarnationStore store,
+      Runnable replacementHandler,
+      IntConsumer revertHandler,
+      Incarnation candidate) {
     IncarnationTable incarnations =
         new IncarnationTable(
             config.nodeId(),
-            Incarnation.create(System.currentTimeMillis(), new SecureRandom()),
+            candidate,
             store.getLoadedIncarnations(),
             new IncarnationTable.Host() {
               @Override
@@ -96,6 +116,7 @@ public final class PeerTransport implements Closeable {
         new TransportContext(
             config,
             incarnations,
+            new RevertDetector(candidate.processId(), revertHandler),
             new ClusterUid(),
             this::receiveFrame,
             barrierLoop,

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ final class SendQueue {
 
   private static final int BATCH_BYTES = 256 << 10;
 
+  /** The least time between two heartbeats that accompany other frames. */
+  private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private record Entry(Frame frame, long dueNanos) {}
 
   private final Channel channel;
@@ -38,15 +42,22 @@ final class SendQueue {
   private final List<Frame> batch = new ArrayList<>();
   private final LongSupplier flushIntervalNanos;
   private final IncarnationTable incarnations;
+  private final Supplier<Frame> heartbeatSupplier;
   private @Nullable Announcement sentAnnouncement;
   private long flushedNanos = System.nanoTime();
+  private long reportedNanos = flushedNanos - REPORT_INTERVAL_NANOS;
 
   // Frames arrive in every interval. The next flush is then always scheduled, so no sender wakes
   // the loop.
   private boolean isPeriodic;
 
   /** {@code flushIntervalNanos} supplies the least mean time between two writes. */
-  SendQueue(Channel channel, IncarnationTable incarnations, LongSupplier flushIntervalNanos) {
+  SendQueue(
+      Channel channel,
+      IncarnationTable incarnations,
+      Supplier<Frame> heartbeatSupplier,
+      LongSupplier flushIntervalNanos) {
+    this.heartbeatSupplier = heartbeatSupplier;
     this.incarnations = incarnations;
     this.flushIntervalNanos = flushIntervalNanos;
     this.channel = channel;
@@ -125,8 +136,17 @@ final class SendQueue {
     }
   }
 
+  /** The heartbeat of an idle connection would report a change only after a second. */
+  private void writeReportIfDue() {
+    if (flushedNanos - reportedNanos >= REPORT_INTERVAL_NANOS) {
+      reportedNanos = flushedNanos;
+      channel.write(heartbeatSupplier.get().encode(channel.alloc()));
+    }
+  }
+
   private void writeBatch(int byteCount) {
     writeAnnouncementIfChanged();
+    writeReportIfDue();
     ByteBuf buffer = channel.alloc().ioBuffer(byteCount);
     for (Frame frame : batch) {
       frame.writeTo(buffer);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 record TransportContext(
     TransportConfig config,
     IncarnationTable incarnations,
+    RevertDetector revertDetector,
     ClusterUid clusterUid,
     FrameReceiver receiver,
     EventLoop barrierLoop,

@@ -84,6 +84,7 @@ final class Heartbeats {
     }
     if (!member.root.isOpen()) {
       member.layoutExchange.soleVoterCheck.recordHeartbeat(heartbeat);
+      member.layoutExchange.survivorCheck.recordHeartbeat(heartbeat);
       if (Layouts.isCommitted(member.getLayout())) {
         member.directory.recordHeartbeat(originId, heartbeat);
         member.diskTrusts.recordHeartbeat(heartbeat);

@@ -3,6 +3,7 @@ package dev.factd.core.node;
 import dev.factd.core.api.Environment;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.placement.Layouts;
+import dev.factd.core.placement.PeerFilter;
 import dev.factd.core.placement.ReplicaCounts;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Heartbeat;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which layout a node gets before it has joined. Runs on the node loop.
@@ -24,6 +26,7 @@ final class LayoutExchange {
 
   final ClusterFounding founding;
   final SoleVoterCheck soleVoterCheck;
+  final SurvivorCheck survivorCheck;
 
   private final NodeConfig config;
   private final boolean acceptsUnconfirmedLayout;
@@ -33,6 +36,9 @@ final class LayoutExchange {
     this.config = config;
     this.acceptsUnconfirmedLayout = acceptsUnconfirmedLayout;
     soleVoterCheck = new SoleVoterCheck(config, environment.getNodeLoop());
+    survivorCheck =
+        new SurvivorCheck(
+            config.nodeId(), new PeerFilter(config.survivorIds(), environment.getSavedLayout()));
     founding = new ClusterFounding(config, environment);
   }
 
@@ -58,7 +64,12 @@ final class LayoutExchange {
     if (!Layouts.isCommitted(layout)) {
       return founding.mayOpenRoot();
     }
-    return soleVoterCheck.describeWait(layout) == null;
+    return findCommittedLayoutWait(layout) == null;
+  }
+
+  private @Nullable String findCommittedLayoutWait(ClusterLayout layout) {
+    String survivorWait = survivorCheck.describeWait(layout);
+    return survivorWait != null ? survivorWait : soleVoterCheck.describeWait(layout);
   }
 
   /** Returns whether a node with {@code layout} sends it to the sender of {@code heartbeat}. */
@@ -73,8 +84,7 @@ final class LayoutExchange {
   /** Describes why the root replica is not open. */
   String describeWait(ClusterLayout layout) {
     if (Layouts.isCommitted(layout)) {
-      return Objects.requireNonNullElse(
-          soleVoterCheck.describeWait(layout), "the node is starting");
+      return Objects.requireNonNullElse(findCommittedLayoutWait(layout), "the node is starting");
     }
     if (!nodeIdsWithData.isEmpty()) {
       return "this data directory is new, and nodes "

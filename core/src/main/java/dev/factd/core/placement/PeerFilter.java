@@ -25,7 +25,7 @@ public record PeerFilter(Set<Integer> survivorIds, ClusterLayout savedLayout) {
    * The recovered layout names the dropped nodes, and may gain new ones. A node without a layout
    * cannot know whether the recovery is over, and must be able to reach those.
    */
-  private boolean isForcing(ClusterLayout currentLayout) {
+  public boolean isForcing(ClusterLayout currentLayout) {
     return !survivorIds.isEmpty()
         && Layouts.isCommitted(savedLayout)
         && !RecoveryEpoch.isBetween(savedLayout.getGeneration(), currentLayout.getGeneration());

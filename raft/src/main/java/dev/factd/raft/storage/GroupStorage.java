@@ -7,6 +7,7 @@ import dev.factd.raft.stored.SnapshotMeta;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,7 @@ public record GroupStorage(
     TermFile terms, SnapshotDirectory snapshots, SegmentLog log, boolean hasDamagedCopy) {
   private static final Logger LOG = LoggerFactory.getLogger(GroupStorage.class);
   private static final Pattern DIGIT_PATTERN = Pattern.compile("\\p{Nd}");
+  private static final String REVERT_MARKER_NAME = "reverted";
 
   /**
    * Opens or creates the files of a group.
@@ -105,6 +107,22 @@ public record GroupStorage(
     if (Files.exists(target)) {
       LOG.warn(
           "The recovered layout lacks this replica of group {}. Moved it to {}", groupId, target);
+    }
+  }
+
+  /**
+   * Makes every replica count as damaged when it is next opened. A leader that was reverted to a
+   * snapshot of its memory may have written other entries with the index and term of its lost ones,
+   * and Raft would take those for equal.
+   */
+  public static void markReverted(Path dataDirectory) throws IOException {
+    for (int groupId : listGroupIds(dataDirectory)) {
+      Path directory = resolveGroup(dataDirectory, "groups", groupId);
+      try {
+        DurableFiles.replaceFile(directory.resolve(REVERT_MARKER_NAME), new byte[0]);
+      } catch (NoSuchFileException _) {
+        // The replica has been deleted meanwhile.
+      }
     }
   }
 
@@ -209,6 +227,13 @@ public record GroupStorage(
 
   private static GroupStorage openVerified(
       Disk disk, Path directory, long segmentBytes, boolean hasDamagedCopy) throws IOException {
+    if (Files.exists(directory.resolve(REVERT_MARKER_NAME))) {
+      throw new DamagedDataException(
+          directory,
+          "its process was reverted to a snapshot of its memory, as the file '"
+              + REVERT_MARKER_NAME
+              + "' records");
+    }
     TermFile terms = new TermFile(disk, directory.resolve("term"));
     SnapshotDirectory snapshots = new SnapshotDirectory(disk, directory.resolve("snapshot"));
     Path logDirectory = directory.resolve("log");

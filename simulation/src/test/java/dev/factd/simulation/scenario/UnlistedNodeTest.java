@@ -13,7 +13,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that keep running although {@code --force-members} does not list them. */
 class UnlistedNodeTest {
-  /** Node 0 waits for node 3, so the recovery does not finish. */
+  private static final Set<Integer> SURVIVOR_IDS = Set.of(0, 1, 5);
+  private static final Set<Integer> DROPPED_IDS = Set.of(2, 3, 4);
+
+  /** Node 0 waits for the log position of node 3, so the recovery does not finish. */
   @Test
   void unfinishedRecoveryLeavesTheirTermUnchanged() {
     TestCluster context = TestCluster.startWithLearners(1, 1);
@@ -21,7 +24,8 @@ class UnlistedNodeTest {
     context.electLeader(ROOT_GROUP, 1);
     List.of(0, 3).forEach(context.cluster::crashNode);
 
-    context.cluster.startWithRecoveryFlag(0, Set.of(0, 3));
+    context.network.dropMessages(TestCluster.matchNode(3, ROOT_GROUP));
+    List.of(0, 3).forEach(id -> context.cluster.startWithRecoveryFlag(id, Set.of(0, 3)));
     context.runFor(2_000);
     context.electLeader(ROOT_GROUP, 2);
     context.runFor(5_000);
@@ -30,9 +34,31 @@ class UnlistedNodeTest {
         .noneMatch(id -> RecoveryEpoch.isBetween(0, context.getStatus(id).getRoot().getTerm()));
   }
 
+  /** Otherwise the survivors' epoch, as FACTD_MIN_EPOCH, admits the dropped nodes too. */
   @Test
-  void droppedNodesExitAfterAListedNodeWithoutTheFlagHasPassedThemTheTerm() {
-    TestCluster context = passTermThroughAListedNode();
+  void droppedNodesHaveALowerEpochBesideAListedNodeWithoutTheFlag() {
+    TestCluster context = startCluster();
+    keepOnlyLinksWithin(context, Set.of(0, 1), DROPPED_IDS);
+    List.of(5, 0).forEach(id -> context.cluster.startWithRecoveryFlag(id, SURVIVOR_IDS));
+    context.runFor(5_000);
+    keepOnlyLinksWithin(context, Set.of(1, 2, 3, 4), Set.of());
+    context.runFor(10_000);
+    keepOnlyLinksWithin(context, SURVIVOR_IDS, DROPPED_IDS);
+    context.runFor(20_000);
+
+    assertThat(getEpoch(context, 2)).isZero();
+    assertThat(context.getStatus(0).getRoot().getRecoveryDetail())
+        .contains("waiting for nodes [1], which --force-members lists");
+
+    context.cluster.crashNode(1);
+    context.cluster.startWithRecoveryFlag(1, SURVIVOR_IDS);
+    SURVIVOR_IDS.stream().sorted().forEach(context::waitUntilReady);
+    assertThat(getEpoch(context, 2)).isLessThan(getEpoch(context, 0));
+  }
+
+  @Test
+  void droppedNodesExitAfterARestartedSurvivorHasPassedThemTheTerm() {
+    TestCluster context = passTermThroughARestartedSurvivor();
 
     context.healNetwork();
     context.runFor(5_000);
@@ -42,36 +68,51 @@ class UnlistedNodeTest {
         .containsExactly(true, true, false, false, false, true);
   }
 
-  /** Otherwise the survivors' epoch, as FACTD_MIN_EPOCH, admits the dropped nodes too. */
   @Test
   @ExpectedToFail(
-      value = "a listed node without the flag passes the recovery's term to the dropped nodes",
+      value = "a survivor that restarts keeps the recovery's term, but not the list of survivors",
       withExceptions = OpenBugException.class)
-  void droppedNodesHaveALowerEpochBesideAListedNodeWithoutTheFlag() {
-    TestCluster context = passTermThroughAListedNode();
+  void droppedNodesHaveALowerEpochAfterASurvivorHasRestartedDuringTheRecovery() {
+    TestCluster context = passTermThroughARestartedSurvivor();
 
-    long survivorEpoch = context.cluster.getNode(0).getApi().getRecoveryEpoch();
-    long droppedEpoch = context.cluster.getNode(2).getApi().getRecoveryEpoch();
+    long survivorEpoch = getEpoch(context, 0);
+    long droppedEpoch = getEpoch(context, 2);
 
+    assertThat(survivorEpoch).isPositive();
     OpenBugException.assertBugIsFixed(() -> assertThat(droppedEpoch).isLessThan(survivorEpoch));
   }
 
-  /** Node 1 lacks the flag, and reaches the dropped voters while the recovery waits for node 5. */
-  private static TestCluster passTermThroughAListedNode() {
+  /** Node 2 leads the root group, and nodes 0 and 5 are down. */
+  private static TestCluster startCluster() {
     TestCluster context = TestCluster.startNodes(1, 6, 5, 0, 1);
-    Set<Integer> survivorIds = Set.of(0, 1, 5);
     IntStream.range(0, 6).forEach(context::waitUntilReady);
     context.electLeader(ROOT_GROUP, 2);
     List.of(0, 5).forEach(context.cluster::crashNode);
-    keepOnlyLinksWithin(context, Set.of(0, 1), Set.of(2, 3, 4));
-    List.of(5, 0).forEach(id -> context.cluster.startWithRecoveryFlag(id, survivorIds));
-    context.runFor(5_000);
+    return context;
+  }
 
+  /** Node 1 restarts without the flag before an election, and reaches the dropped voters. */
+  private static TestCluster passTermThroughARestartedSurvivor() {
+    TestCluster context = startCluster();
+    context.cluster.crashNode(1);
+    context.network.dropMessages(
+        (senderId, receiverId, channel) ->
+            SURVIVOR_IDS.contains(senderId) != SURVIVOR_IDS.contains(receiverId)
+                || (channel == ROOT_GROUP && senderId == 5));
+    List.of(5, 0, 1).forEach(id -> context.cluster.startWithRecoveryFlag(id, SURVIVOR_IDS));
+    context.runFor(5_000);
+    context.cluster.crashNode(1);
     keepOnlyLinksWithin(context, Set.of(1, 2, 3, 4), Set.of());
+    context.cluster.startNode(1);
+
     context.waitUntil(() -> !context.getReplica(2, ROOT_GROUP).isLeader());
-    keepOnlyLinksWithin(context, survivorIds, Set.of(2, 3, 4));
+    keepOnlyLinksWithin(context, SURVIVOR_IDS, DROPPED_IDS);
     context.runFor(20_000);
     return context;
+  }
+
+  private static long getEpoch(TestCluster context, int nodeId) {
+    return context.cluster.getNode(nodeId).getApi().getRecoveryEpoch();
   }
 
   private static void keepOnlyLinksWithin(

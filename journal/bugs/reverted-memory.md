@@ -1,0 +1,34 @@
+# K7: a machine that was reverted to a snapshot of its memory served old data
+
+**Found by** a developer (a model), as a limit of the [incarnations](../incarnations.md). Another showed it on three real processes, with CRIU.
+
+**Symptom.** The root leader's memory and disk were saved. It acknowledged `rate = new`, was reverted, and accepted a write of another key. From then on it returned `old`, and the other two nodes `new`.
+
+**Cause.** The process keeps its incarnation and has not restarted, so it is neither fenced nor does it rejoin. As a leader, it appends other entries with the index and term of its lost ones, and Raft takes those for equal.
+
+**Fix.** Each process counts the frames that it has received from each peer, and reports that count to the peer. The peer returns the highest report in each hello. A revert breaks the connections, so a
+handshake precedes any new message. A process that gets a report above its own count stops, and marks its replicas as damaged, since it may already have appended. They rejoin empty at the next start.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the uptime, or the frames sent | Both keep growing after the revert, on the dead connections, and can pass the lost value before a handshake. |
+| One count for all peers | A peer that knows nothing raises it, and hides the revert from the next one. |
+| The peer compares the counts | A hello can be older than a report on another connection, which would stop a healthy node. A process's own count only grows. |
+| Only restart the process | Its log may have the conflicting entries. |
+| **The frames received from each peer, compared by their receiver** | Chosen |
+
+| Runs with CRIU | Values on the reverted node and the two others |
+| --- | --- |
+| Without the fix, twice | `old`, `new`, `new` |
+| With it, twice | `new` on all |
+| With it, and no history after the snapshot | Nothing is detected, and no node stops. |
+
+**Cost.** An atomic increment for each received frame, 13 bytes at most every 10 ms on each connection, and 24 bytes in a hello. The CPU time was not measured.
+The reports are in a heartbeat's payload and at the end of the hello, both of which 0.6.0 ignores, so they need no feature level.
+If all machines are reverted to snapshots of different instants, all but the newest may set their replicas aside, and the cluster then needs `--force-members`.
+
+**What remains.** A peer that has heard nothing since the snapshot [cannot know](../undetected-recoveries.md). One that has restarted has forgotten the reports, which are only in memory.
+If the node itself has restarted since the snapshot, the reverted process exits as a replaced one, and marks nothing, because its successor may use the same volume.
+
+**Tests.** `RevertedProcessTest`, in which a second transport gets the incarnation of the first, and `DamageTest` with `REVERTED_PROCESS`. `revertIsDetectedBesideAPeerThatWasCutOff` is expected to fail.
+CRIU needs root privileges, so the run on real processes is not among the tests.

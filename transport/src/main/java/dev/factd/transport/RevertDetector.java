@@ -1,0 +1,89 @@
+package dev.factd.transport;
+
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+
+/**
+ * Detects that this process was reverted to a snapshot of its memory. It keeps its incarnation
+ * then, but has forgotten votes and entries. Thread-safe. See journal/bugs/reverted-memory.md.
+ *
+ * <p>A process reports to each peer how many frames it has received from that peer, and the peer
+ * returns the highest report in each hello. A revert breaks the connections, so the count cannot
+ * grow again before such a hello.
+ */
+final class RevertDetector {
+  /** The process {@code processId} had received {@code frameCount} frames from one peer. */
+  record Report(UUID processId, long frameCount) {
+    static final Report NONE = new Report(new UUID(0, 0), 0);
+  }
+
+  private final UUID processId;
+  private final IntConsumer revertHandler;
+  private final Map<Integer, AtomicLong> frameCountsByPeer = new ConcurrentHashMap<>();
+  private final Map<Integer, Report> reportsByPeer = new ConcurrentHashMap<>();
+  private final AtomicBoolean isReverted = new AtomicBoolean();
+
+  /** {@code revertHandler} runs at most once, with the id of the peer that revealed the revert. */
+  RevertDetector(UUID processId, IntConsumer revertHandler) {
+    this.processId = processId;
+    this.revertHandler = revertHandler;
+  }
+
+  /** Counts a frame that follows a handshake, and throws if it must not be delivered. */
+  void countFrame(int peerId) throws ProtocolException {
+    verifyIsNotReverted();
+    getFrameCount(peerId).incrementAndGet();
+  }
+
+  /** Returns a heartbeat with this process's report to {@code peerId}. */
+  Frame createHeartbeat(int peerId) {
+    byte[] payload = ByteBuffer.allocate(Long.BYTES).putLong(getFrameCount(peerId).get()).array();
+    return new Frame(Frame.HEARTBEAT_CHANNEL, payload);
+  }
+
+  /** Records the report in {@code heartbeat}. Release 0.6.0 sends none, and ignores them. */
+  void recordHeartbeat(Hello sender, Frame heartbeat) {
+    if (heartbeat.payload().length >= Long.BYTES) {
+      reportsByPeer.merge(
+          sender.senderId(),
+          new Report(
+              sender.getIncarnation().processId(), ByteBuffer.wrap(heartbeat.payload()).getLong()),
+          (known, next) ->
+              known.processId.equals(next.processId) && known.frameCount > next.frameCount
+                  ? known
+                  : next);
+    }
+  }
+
+  /** Returns the highest report of the process that last sent one as {@code peerId}. */
+  Report getReport(int peerId) {
+    return reportsByPeer.getOrDefault(peerId, Report.NONE);
+  }
+
+  /** Throws if this or an earlier hello has returned a report that this process has not reached. */
+  void verifyHello(Hello hello) throws ProtocolException {
+    Report report = hello.receiverReport();
+    if (report.processId.equals(processId)
+        && report.frameCount > getFrameCount(hello.senderId()).get()
+        && isReverted.compareAndSet(false, true)) {
+      revertHandler.accept(hello.senderId());
+    }
+    verifyIsNotReverted();
+  }
+
+  private void verifyIsNotReverted() throws ProtocolException {
+    if (isReverted.get()) {
+      throw new ProtocolException("this process was reverted to a snapshot of its memory");
+    }
+  }
+
+  private AtomicLong getFrameCount(int peerId) {
+    return frameCountsByPeer.computeIfAbsent(peerId, _ -> new AtomicLong());
+  }
+}
