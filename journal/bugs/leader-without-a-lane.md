@@ -22,6 +22,6 @@ A link with one disconnected lane was relayed only after a pause on the other la
 | Send entries on the control lane instead | They would delay heartbeats, and a loss of large packets would close that lane too. |
 | Send only acknowledgements on the control lane | The leader would stay, although its followers could forward no large write to it. |
 
-**Cost.** One field in a replica's status. A leader that loses large packets still stops writes for about 5 s, and can do so again after the 5 minutes of its degradation, because a follower sends nothing large.
+**Cost.** One field in a replica's status. A leader that loses large packets still stops writes for about 5 s, [but only once](large-packet-loss-recurs.md).
 
 **Tests.** `PartialFailureTest`, `PeerTransportTest.bulkLaneThatCannotReconnectIsRelayedOrReported`, `ElectionTest.leaderWhoseLargePacketsAreLostIsReplacedBeforeASecondConnectionTimeout`, `ClusterSummaryTest.leaderThatCommitsNothingIsAProblem`.

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class HostedGroup implements ReplicaListener {
   private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
 
-  /** A follower sends no entries, so only another leadership can show that the fault has ended. */
+  /** After this time, the node tests with large pings whether the fault has ended. */
   private static final long ENTRY_LOSS_REPORT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   private final HostContext context;

@@ -2,6 +2,7 @@ package dev.factd.core.node;
 
 import dev.factd.core.api.Environment;
 import dev.factd.core.health.DegradationPolicy;
+import dev.factd.core.health.LargePacketProbe;
 import dev.factd.core.health.MovingAverage;
 import dev.factd.core.health.RoundTripMonitor;
 import dev.factd.core.health.WorkerReachability;
@@ -19,6 +20,7 @@ final class HealthMonitor {
   private static final long BARRIER_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   final RoundTripMonitor roundTrips;
+  final LargePacketProbe largePackets;
   final WorkerReachability workers;
 
   private final Member member;
@@ -38,6 +40,9 @@ final class HealthMonitor {
     this.environment = environment;
     this.roundTrips =
         new RoundTripMonitor(
+            member.getConfig().nodeId(), member.loop::getNanoTime, router::sendMessage);
+    this.largePackets =
+        new LargePacketProbe(
             member.getConfig().nodeId(), member.loop::getNanoTime, router::sendMessage);
     this.workers = new WorkerReachability(member.loop::getNanoTime);
     this.lastBarrierNanos = member.loop.getNanoTime();
@@ -67,7 +72,12 @@ final class HealthMonitor {
 
   /** Call before each periodic heartbeat. */
   void tick() {
-    roundTrips.sendPings(member.directory.listLiveNodeIds());
+    List<Integer> liveNodeIds = member.directory.listLiveNodeIds();
+    roundTrips.sendPings(liveNodeIds);
+    boolean hasLostEntries = environment.hasLostEntries();
+    if (member.getLayout().getFeatureLevel() > 0) {
+      largePackets.tick(hasLostEntries, liveNodeIds);
+    }
     long diskWaitNanos = environment.getDiskWaitNanos();
     recordDiskWait(diskWaitNanos);
     syncWait.addSample(isDiskStalled() ? diskWaitNanos : environment.getSyncWaitNanos());
@@ -77,7 +87,7 @@ final class HealthMonitor {
             .setSyncMicros(syncWait.getMeanMicros())
             .setCpuContentionPercent(environment.getCpuContentionPercent())
             .setDiskWaitMicros(TimeUnit.NANOSECONDS.toMicros(diskWaitNanos))
-            .setHasLostEntries(environment.hasLostEntries())
+            .setHasLostEntries(hasLostEntries || largePackets.isLossSuspected())
             .setWorkerCount(workers.countReachableWorkers());
     if (member.getLayout().getFeatureLevel() > 0) {
       measured.setCpu(environment.getCpuReport());

@@ -68,6 +68,9 @@ final class MessageRouter {
                       .forEach(
                           heartbeat -> member.heartbeats.receiveHeartbeat(senderId, heartbeat)));
       case PING -> member.health.roundTrips.receivePing(senderId, message.getPing());
+      case LARGE_PING ->
+          loop.execute(
+              () -> member.health.largePackets.receivePing(senderId, message.getLargePing()));
       case LAYOUT -> loop.execute(() -> member.receiveLayout(message.getLayout()));
       case MEMBERSHIP_CHANGE ->
           loop.execute(() -> member.controller.receiveRequest(message.getMembershipChange()));

@@ -54,6 +54,8 @@ public final class SimulatedNode implements Environment, NodeProbe {
   private final NodeApi recordingApi;
   private List<Integer> peerIds = List.of();
   private LongSupplier diskWaitSupplier = () -> 0;
+  private boolean hasLostEntries;
+  private int maxMessageBytes = Integer.MAX_VALUE;
   private long wakeupDelayNanos;
   private CpuReport cpuReport = CpuReport.getDefaultInstance();
 
@@ -148,6 +150,16 @@ public final class SimulatedNode implements Environment, NodeProbe {
     diskWaitSupplier = () -> 0;
   }
 
+  /** Makes the node report a step-down for lost entries. Its Raft replicas are not affected. */
+  public void reportLostEntries(boolean isReported) {
+    hasLostEntries = isReported;
+  }
+
+  /** Drops the node's larger messages, except those of Raft. */
+  public void setMaxMessageBytes(int byteCount) {
+    maxMessageBytes = byteCount;
+  }
+
   /** Makes the node report this load. Its loops are not affected. */
   public void setCpuReport(CpuReport report) {
     cpuReport = report;
@@ -180,7 +192,7 @@ public final class SimulatedNode implements Environment, NodeProbe {
 
   @Override
   public boolean hasLostEntries() {
-    return cluster.getNetwork().isLaneDisconnected(nodeId, nodeId, Lane.BULK);
+    return hasLostEntries || cluster.getNetwork().isLaneDisconnected(nodeId, nodeId, Lane.BULK);
   }
 
   @Override
@@ -212,8 +224,9 @@ public final class SimulatedNode implements Environment, NodeProbe {
     if (!peerIds.contains(receiverId) && !cluster.getNode(receiverId).peerIds.contains(nodeId)) {
       return;
     }
-    if (message.hasSync()
-        && cluster.getNetwork().isLaneDisconnected(nodeId, receiverId, Lane.BARRIER)) {
+    if (message.getSerializedSize() > maxMessageBytes
+        || (message.hasSync()
+            && cluster.getNetwork().isLaneDisconnected(nodeId, receiverId, Lane.BARRIER))) {
       return;
     }
     cluster.getScheduler().getTiming().recordPeerMessage(nodeId, receiverId, message);

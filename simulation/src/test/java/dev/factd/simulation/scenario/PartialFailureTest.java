@@ -6,11 +6,13 @@ import static dev.factd.simulation.scenario.TestCluster.SHARD_GROUP;
 import static dev.factd.simulation.scenario.TestCluster.matchNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.factd.protocol.Degradation;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.NodeStatus;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.SimulatedNode;
+import dev.factd.simulation.consensus.Replica;
 import dev.factd.transport.Lane;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,25 @@ class PartialFailureTest {
     context.network.disconnectLane(0, Lane.BULK);
 
     assertWriteSucceedsWithin(context, 30 * SECOND);
+  }
+
+  @Test
+  void nodeThatHasLostEntriesRegainsItsShardOnlyOnceItsLargePacketsArrive() {
+    TestCluster context = startCluster();
+    Replica preferred = context.getReplica(0, SHARD_GROUP);
+    context.waitUntil(preferred::isLeader);
+    SimulatedNode node = context.cluster.getNode(0);
+    node.setMaxMessageBytes(1_400);
+    node.reportLostEntries(true);
+    context.waitUntil(() -> !preferred.isLeader());
+    node.reportLostEntries(false);
+
+    assertThat(context.scheduler.runUntil(preferred::isLeader, 60 * SECOND)).isFalse();
+    assertThat(context.getStatus(0).getDegradation())
+        .isEqualTo(Degradation.DEGRADATION_LARGE_PACKET_LOSS);
+
+    node.setMaxMessageBytes(Integer.MAX_VALUE);
+    assertThat(context.scheduler.runUntil(preferred::isLeader, 60 * SECOND)).isTrue();
   }
 
   @Test
