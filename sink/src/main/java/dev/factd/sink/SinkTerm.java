@@ -50,8 +50,7 @@ final class SinkTerm implements AutoCloseable {
       writer.commitTransaction();
     }
     SinkState.Identity identity = selectIdentity(descriptions.factTopic(), clusterUid);
-    TopicScanner scanner =
-        new TopicScanner(clients, options.topic(), identity.partitionCount(), health);
+    TopicScanner scanner = createScanner(options.topic(), identity.partitionCount(), health);
     if (!identity.equals(state.getIdentity())) {
       prepareNewIdentity(identity, scanner);
     }
@@ -82,9 +81,14 @@ final class SinkTerm implements AutoCloseable {
     }
   }
 
+  private TopicScanner createScanner(String topic, int partitionCount, HealthCheck health) {
+    return new TopicScanner(
+        clients::createReader, writer::writeProbes, topic, partitionCount, health::checkIfDue);
+  }
+
   private void readState(HealthCheck health) throws InterruptedException {
-    new TopicScanner(clients, options.getStateTopic(), 1, health)
-        .visitStableRecords(
+    createScanner(options.getStateTopic(), 1, health)
+        .visitCommittedRecords(
             record -> {
               try {
                 state.applyRecord(

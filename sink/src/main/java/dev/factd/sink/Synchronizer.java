@@ -19,8 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,7 +83,7 @@ final class Synchronizer {
   /** Sends a tombstone for each other key with the prefix whose last record may have a value. */
   void deleteOtherKeys(TopicScanner scanner) throws InterruptedException {
     Set<String> otherKeys = new HashSet<>();
-    Consumer<ConsumerRecord<byte[], byte[]>> visitor =
+    TopicScanner.Visitor visitor =
         record -> {
           if (record.key() == null || liveKeyHashes.contains(hashKey(record.key()))) {
             return;
@@ -99,11 +97,11 @@ final class Synchronizer {
         };
     // Another producer's open transaction hides the committed records after it. There, a tombstone
     // may have been aborted, whereas an aborted value only causes a needless tombstone.
-    scanner.visitUnstableRecords(
-        scanner.visitStableRecords(visitor),
+    scanner.visitAllRecords(
+        visitor,
         record -> {
           if (record.value() != null) {
-            visitor.accept(record);
+            visitor.visitRecord(record);
           }
         });
     for (String key : otherKeys) {

@@ -1,15 +1,21 @@
 package dev.factd.sink;
 
+import com.google.common.collect.Maps;
 import dev.factd.protocol.Notice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Collects records, and writes them in transactions. After any exception the caller must close it:
@@ -76,6 +82,30 @@ final class TopicWriter implements AutoCloseable {
     producer.commitTransaction();
     recordsByPartition.clear();
     transactionBytes = 0;
+  }
+
+  /** Appends an aborted record, whose empty key no fact has, to each of {@code partitions}. */
+  Map<TopicPartition, Long> writeProbes(List<TopicPartition> partitions)
+      throws InterruptedException {
+    producer.beginTransaction();
+    Map<TopicPartition, Future<RecordMetadata>> results =
+        Maps.toMap(
+            partitions,
+            partition ->
+                producer.send(
+                    new ProducerRecord<>(
+                        partition.topic(), partition.partition(), new byte[0], null)));
+    producer.flush();
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    try {
+      for (var result : results.entrySet()) {
+        offsets.put(result.getKey(), result.getValue().get().offset());
+      }
+    } catch (ExecutionException e) {
+      throw new KafkaException(e.getCause());
+    }
+    producer.abortTransaction();
+    return offsets;
   }
 
   private void addRecord(int partition, Supplier<ProducerRecord<byte[], byte[]>> record) {
