@@ -136,6 +136,13 @@ class KafkaSinkTest {
   @Test
   void scanLeavesUnacknowledgedVersionsToTheirNotices() throws Exception {
     List<String> keys = defineFacts(20);
+    // A sink without a state would delete the subscription with its notices.
+    client.put(topic, copyFromUtf8("0"));
+    try (var _ = new Connector(createArguments());
+        TopicReader reader = new TopicReader(broker, topic)) {
+      reader.waitForValues(createValues(keys, "0"));
+    }
+    client.unsubscribe("kafka/" + topic);
     client.subscribe(
         SubscribeRequest.newBuilder()
             .setName("kafka/" + topic)
@@ -158,7 +165,7 @@ class KafkaSinkTest {
       client.put(topic, copyFromUtf8("4"));
       reader.waitForValues(createValues(keys, "4"));
     }
-    assertThat(valueSequences).isEqualTo(createValues(keys, "1234"));
+    assertThat(valueSequences).isEqualTo(createValues(keys, "01234"));
   }
 
   @Test

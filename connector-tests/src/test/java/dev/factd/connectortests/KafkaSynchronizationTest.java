@@ -15,6 +15,8 @@ import dev.factd.launcher.PortReservation;
 import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.SubscribeRequest;
+import dev.factd.protocol.SubscriptionStatus;
+import dev.factd.testsupport.OpenBugException;
 import dev.factd.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +38,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sink beside replaced clusters, topics and subscriptions, and a broker that refuses it. */
 class KafkaSynchronizationTest {
@@ -146,7 +149,8 @@ class KafkaSynchronizationTest {
       second.subscribe(topic, 1);
       first.commitFacts(topic, 5, "older");
       Map<String, String> oldValues = first.commitFacts(topic, 5, "old");
-      try (var _ = new Connector(createArguments(first))) {
+      // This option keeps the subscription's id.
+      try (var _ = new Connector(createArguments(first, "--changes-only"))) {
         reader.waitForValues(oldValues);
       }
 
@@ -159,6 +163,78 @@ class KafkaSynchronizationTest {
             });
       }
     }
+  }
+
+  @Test
+  void topicGetsTheChangesThatAnotherTopicHasConsumed() throws Exception {
+    assertThat(readValueAfterFailback()).isEqualTo("new");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The sink cannot tell who has acknowledged a notice.",
+      withExceptions = OpenBugException.class)
+  void topicGetsTheChangesThatASinkWithoutACopyHasConsumed() throws Exception {
+    String value = readValueAfterFailback("--changes-only");
+
+    OpenBugException.assertBugIsFixed(() -> assertThat(value).isEqualTo("new"));
+  }
+
+  /** A second topic stands for the same topic on another Kafka cluster. */
+  private String readValueAfterFailback(String... otherOptions) throws Exception {
+    try (TopicReader reader = new TopicReader(broker, topic);
+        TopicReader otherReader = new TopicReader(broker, topic + "-other")) {
+      try (var _ = new Connector(createArguments(shared))) {
+        reader.waitForValues(shared.commitFacts(topic, 1, "old"));
+        // A notice follows the end of the synchronization.
+        waitForKey(reader, "/first");
+      }
+      List<String> arguments = createArguments(shared, otherOptions);
+      arguments.set(arguments.indexOf("--topic=" + topic), "--topic=" + topic + "-other");
+      arguments.add("--subscription=kafka/" + topic);
+      try (var _ = new Connector(arguments)) {
+        shared.commitFacts(topic, 1, "new");
+        waitUntilAsserted(
+            () -> {
+              otherReader.readAvailableRecords();
+              assertThat(otherReader.getValues()).containsEntry(topic + "/0", "new");
+              assertThat(countUnacknowledgedCommits()).isZero();
+            });
+      }
+      try (var _ = new Connector(createArguments(shared))) {
+        waitForKey(reader, "/second");
+        waitForKey(reader, "/third");
+        return reader.getValues().get(topic + "/0");
+      }
+    }
+  }
+
+  private long countUnacknowledgedCommits() {
+    return shared.client.getNodeStatuses().getFirst().status().getShardsList().stream()
+        .flatMap(shard -> shard.getLeader().getSubscriptionsList().stream())
+        .filter(subscription -> subscription.getName().equals("kafka/" + topic))
+        .mapToLong(SubscriptionStatus::getLagCount)
+        .sum();
+  }
+
+  private void waitForKey(TopicReader reader, String suffix) {
+    Map<String, String> values = shared.commitFacts(topic + suffix, 1, "1");
+    waitUntilAsserted(
+        () -> {
+          reader.readAvailableRecords();
+          assertThat(reader.getValues()).containsAllEntriesOf(values);
+        });
+  }
+
+  @Test
+  void invalidTruststoreStopsTheSink() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve(topic),
+            "security.protocol=SSL\nssl.truststore.location=" + directory.resolve("missing.jks"));
+
+    assertThat(new Connector(createArguments(shared, "--kafka-config=" + file)).waitForExit(1))
+        .contains("missing.jks");
   }
 
   @Test
@@ -262,11 +338,17 @@ class KafkaSynchronizationTest {
   void versionsAscendIfTheSubscriptionIsDeletedDuringTheScan() throws Exception {
     // The scan takes several transactions, and the notices fill the sink's queue.
     String padding = " ".repeat(50_000);
-    Map<String, String> values = shared.commitFacts(topic + "/constant", 1500, padding);
+    createTopic(Map.of());
+    Map<String, String> values = shared.commitFacts(topic + "/first", 1, "1");
+    // A sink without a state would delete the subscription with its notices.
+    try (var _ = new Connector(createArguments(shared))) {
+      waitForTopic(values);
+    }
+    shared.client.unsubscribe("kafka/" + topic);
+    values.putAll(shared.commitFacts(topic + "/constant", 1500, padding));
     shared.subscribe(topic, 0);
     shared.commitFacts(topic, 100, "1" + padding);
     values.putAll(shared.commitFacts(topic, 100, "2" + padding));
-    createTopic(Map.of());
 
     try (TopicReader reader = new TopicReader(broker, topic);
         JavaProcess sink = startSinkProcess()) {
@@ -318,15 +400,18 @@ class KafkaSynchronizationTest {
     }
   }
 
-  private List<String> createArguments(Deployment deployment) {
-    return new ArrayList<>(
-        List.of(
-            "sink",
-            "kafka",
-            "--topic=" + topic,
-            "--prefix=" + topic + "/",
-            "--bootstrap-servers=" + broker.getAddress(),
-            "--endpoints=" + deployment.endpoint));
+  private List<String> createArguments(Deployment deployment, String... options) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "sink",
+                "kafka",
+                "--topic=" + topic,
+                "--prefix=" + topic + "/",
+                "--bootstrap-servers=" + broker.getAddress(),
+                "--endpoints=" + deployment.endpoint));
+    arguments.addAll(List.of(options));
+    return arguments;
   }
 
   private JavaProcess startSinkProcess() throws IOException {

@@ -63,6 +63,7 @@ public final class KafkaSink {
    * @throws IOException if Kafka refuses the settings, the credentials or a record
    */
   public void run() throws IOException, InterruptedException {
+    checkSettings();
     while (true) {
       try (SinkTopics topics = new SinkTopics(clients, options)) {
         joinElection(topics);
@@ -71,6 +72,15 @@ public final class KafkaSink {
         LOGGER.warn("The sink starts again: {}", Throwables.getRootCause(e).toString());
         Thread.sleep(RETRY_DELAY);
       }
+    }
+  }
+
+  /** A client's constructor loads the key stores and the login module, and reaches no broker. */
+  private void checkSettings() throws IOException {
+    try {
+      clients.createAdmin().close(Duration.ZERO);
+    } catch (KafkaException e) {
+      throw new IOException("a Kafka setting is invalid: " + Throwables.getRootCause(e), e);
     }
   }
 

@@ -33,7 +33,7 @@ final class SinkTerm implements AutoCloseable {
     this.client = client;
     this.options = options;
     this.clients = clients;
-    this.writer = new TopicWriter(clients, options.getStateTopic(), state);
+    this.writer = new TopicWriter(clients.createProducer(), options.getStateTopic(), state);
   }
 
   void publishNotices(LeaderElection election) throws InterruptedException {
@@ -138,11 +138,20 @@ final class SinkTerm implements AutoCloseable {
         && (state.hasRecords() || scanner.isTopicEmpty())) {
       topics.configureFactTopic();
     }
-    if (state.hasRecords()) {
+    if (needsCurrentState()) {
       // The durable cursor may be behind what was published or acknowledged. The topic would then
-      // get older versions again, or lack the facts that the scan leaves to their notices.
+      // get older versions again, or lack the facts that the scan leaves to their notices. The new
+      // ids also tell a topic that used the subscription before that it has missed notices.
+      if (!state.hasRecords()) {
+        // This fails if the name belongs to a subscription with other options.
+        NoticeFeed.ensureSubscription(client, options);
+      }
       client.unsubscribe(options.subscription());
     }
+  }
+
+  private boolean needsCurrentState() {
+    return options.isFromCurrentState() || state.hasRecords();
   }
 
   private void synchronizeTopic(
@@ -151,10 +160,9 @@ final class SinkTerm implements AutoCloseable {
       Synchronizer synchronizer,
       TopicScanner scanner)
       throws InterruptedException {
-    boolean needsCurrentState = options.isFromCurrentState() || state.hasRecords();
     long baselineRevision = 0;
     state.startSynchronization(identity);
-    if (needsCurrentState) {
+    if (needsCurrentState()) {
       LOGGER.info("Copying the current state to topic {}", options.topic());
       synchronizer.publishFacts(client);
       baselineRevision = client.getAll(List.of()).getRevision();

@@ -1,6 +1,7 @@
 package dev.factd.sink;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.MoreCollectors;
 import dev.factd.protocol.Notice;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,10 +12,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
-import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -32,7 +34,8 @@ final class TopicWriter implements AutoCloseable {
   /** Below this size, a hand-off to other threads costs more than it saves. */
   private static final int MIN_PARALLEL_BYTES = 256 << 10;
 
-  private final KafkaProducer<byte[], byte[]> producer;
+  private final Producer<byte[], byte[]> producer;
+  private final Metric closedConnectionCount;
   private final String stateTopic;
   private final SinkState state;
   // Encoding and compression take most of the time, so each partition has a thread for them.
@@ -40,8 +43,12 @@ final class TopicWriter implements AutoCloseable {
       new HashMap<>();
   private long transactionBytes;
 
-  TopicWriter(KafkaClients clients, String stateTopic, SinkState state) {
-    this.producer = clients.createProducer();
+  TopicWriter(Producer<byte[], byte[]> producer, String stateTopic, SinkState state) {
+    this.producer = producer;
+    this.closedConnectionCount =
+        producer.metrics().values().stream()
+            .filter(metric -> metric.metricName().name().equals("connection-close-total"))
+            .collect(MoreCollectors.onlyElement());
     this.stateTopic = stateTopic;
     this.state = state;
   }
@@ -79,7 +86,7 @@ final class TopicWriter implements AutoCloseable {
             List.copyOf(recordsByPartition.values()).spliterator(),
             transactionBytes >= MIN_PARALLEL_BYTES)
         .forEach(records -> records.forEach(record -> sendRecord(record.get())));
-    producer.commitTransaction();
+    endTransaction(producer::commitTransaction);
     recordsByPartition.clear();
     transactionBytes = 0;
   }
@@ -104,8 +111,21 @@ final class TopicWriter implements AutoCloseable {
     } catch (ExecutionException e) {
       throw new KafkaException(e.getCause());
     }
-    producer.abortTransaction();
+    endTransaction(producer::abortTransaction);
     return offsets;
+  }
+
+  /**
+   * Below Kafka's transaction.version 2, a request that is delayed on a closed connection can end a
+   * later transaction halfway. Only the new epoch of the next term excludes that.
+   */
+  private void endTransaction(Runnable commitOrAbort) {
+    producer.flush();
+    Object previousCount = closedConnectionCount.metricValue();
+    commitOrAbort.run();
+    if (!closedConnectionCount.metricValue().equals(previousCount)) {
+      throw new RestartException("a connection to Kafka closed at the end of a transaction");
+    }
   }
 
   private void addRecord(int partition, Supplier<ProducerRecord<byte[], byte[]>> record) {

@@ -1,0 +1,21 @@
+# A topic kept old values after the sink had run against another Kafka cluster
+
+**Found by** an independent tester (a model).
+
+**Symptom.** The sink ran against cluster A, then B, then A again. A lacked every change from the time in between, with no lag and no warning.
+
+**Cause.** A sink without a state adopted the existing subscription, so its ids stayed those in A's state, while B's instance acknowledged the notices.
+
+**Fix.** A sink that copies the current state creates the subscription anew, also at its first start. A then finds other ids, and copies the state again.
+
+**Still open.** With `--changes-only` the sink adopts the subscription, since no copy would replace its notices. A Kafka cluster that loses committed transactions, as after a restore, goes unnoticed too.
+Storing the subscription's cursor in the state does not detect either: a node also advances it over notices of other prefixes, without a consumer.
+The shards would have to log the last notice that a consumer acknowledged, which changes the format of snapshots and splits. It was not built.
+
+**Cost.** At the first start, the copy replaces the notices of a subscription that was created beforehand.
+
+**Tests.** `KafkaSynchronizationTest.topicGetsTheChangesThatAnotherTopicHasConsumed`, and an expected failure beside it. Three tests had created the subscription beforehand, and now get the same state in another way.
+
+# The sink retried for ever with a wrong truststore or login setting
+
+The same tester found it. Kafka's client reports those from its constructor, with no type of their own. The sink now creates one client at its start, and exits with status 1 if that fails. The test is `invalidTruststoreStopsTheSink`.
