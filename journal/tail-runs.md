@@ -116,3 +116,28 @@ Times are seconds from the storm's write. Three numbers are half, 90% and the la
 | A storm on a leader without its index | It did not occur: the three nodes examined had built their indexes before they were ready, and no restarted node was ready before the last storm. So that aim is shown only by a simulation test. |
 | **The restart is slower** | The root log to catch up is twice as long, since all writes succeed, and the node thread applies it alone. For the last 20 to 30 s that thread was 70 to 90% busy on a half-idle machine, and the traffic had ended for part of it. The early index build takes 3 to 4 cores before that, and may have a share. The root leader that restarted at 122 s was again not ready at 161 s. |
 | Elections without a fault | Most are planned transfers: 205 of the 240 changes of leader that the samples show left a healthy node. The 151 during the load were not classified. |
+
+## 4. The full size with the later fixes
+
+One run at `08906a20`, on new machines of the same kind, without a profiler. It converged, and checked 1,703,331,676 operations without a violation or a missing notice. No write or lookup was refused.
+The hosts stole 9% from the mean server, and 22% from the worst over the whole traffic. The mean server computed for 27%, was in the kernel for 20%, on the disk for 2%, and idle for 42%.
+
+| Storm at | 10 s | 20 s | 30 s | 50 s | 75 s | 110 s | 130 s | 160 s | 175 s | 230 s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| To the last notice, s | 5.5 | 5.1 | 5.1 | **23.8** | 5.9 | 6.0 | 5.2 | **12.3** | 5.8 | 4.5 |
+| At `83e7bd25` | 4.8 | 5.4 | 5.8 | 17.8 | 6.1 | 5.9 | 5.5 | 8.7 | 6.0 | 6.0 |
+| The write is acknowledged, ms | 79 | 35 | 37 | 77 | 78 | 27 | 55 | 49 | 33 | 59 |
+
+| Over the whole run | `83e7bd25` | `08906a20` |
+| --- | --- | --- |
+| Lookups: p50; p99, ms | 27; 182 | 25; 134 |
+| Lookups that waited for a repair: p99, ms | 983 | **2,986** |
+| Writes: p50; p99, ms | 45; 528 | **59; 673** |
+| Load, s; elections and transfers in it | 532; 151 | 532; **288** |
+| Elections and transfers during the traffic | 287 | 334 |
+| Restart of the zone, s | 117 | 105 |
+
+Two storms were slower, and they hold the slowest waiting lookups. With one run of each build, neither difference is settled.
+
+- **At 160 s,** the root leader that was killed at 111 s belonged to another zone than the one killed at 161 s, and was ready only at about 169 s. So nine shards had lost two replicas. Each logged its takeover within 2.1 s, and the longest gap in commits, 8.0 s, ended about when that node was ready. In the earlier run, both faults hit one zone.
+- **At 50 s,** the functions that ran during the churn needed 15.7 s of all slots, against 13.4 s. Whether the changed order of repairs caused that was not examined.
