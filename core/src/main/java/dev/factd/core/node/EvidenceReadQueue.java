@@ -1,6 +1,8 @@
 package dev.factd.core.node;
 
+import com.google.common.util.concurrent.AtomicLongMap;
 import dev.factd.core.admission.Admission;
+import dev.factd.core.admission.Handlers;
 import dev.factd.core.admission.RequestQueue;
 import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.EventLoop;
@@ -20,6 +22,8 @@ final class EvidenceReadQueue {
   private final ClusterCalls calls;
   private final Admission admission;
   private final RequestQueue queue;
+  // By size class. Unlike the queue, it includes the reads that wait for their barrier.
+  private final AtomicLongMap<Long> unfinishedCosts = AtomicLongMap.create();
 
   EvidenceReadQueue(EventLoop loop, ClusterCalls calls, Admission admission) {
     this.calls = calls;
@@ -37,16 +41,23 @@ final class EvidenceReadQueue {
     // A read has no client id. The reads of each magnitude share the capacity like one client.
     long sizeClass = Long.numberOfLeadingZeros(cost);
     queue.checkDelay(sizeClass, cost);
-    if (queue.hasBacklog(sizeClass)) {
+    if (unfinishedCosts.get(sizeClass) > 0 && unfinishedCosts.sum() >= WINDOW_COST) {
       admission.checkReserve();
     }
-    // The barrier comes first, so that the window need not cover its round trip.
-    return calls.startAfterBarrier(
+    unfinishedCosts.addAndGet(sizeClass, cost);
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Handlers.runHandler(
+        // The barrier comes first, so that the window need not cover its round trip.
         () ->
-            queue.submitRequest(
-                sizeClass,
-                cost,
-                cancellation,
-                () -> CompletableFuture.completedFuture(reader.get())));
+            calls.startAfterBarrier(
+                () ->
+                    queue.submitRequest(
+                        sizeClass,
+                        cost,
+                        cancellation,
+                        () -> CompletableFuture.completedFuture(reader.get()))),
+        () -> unfinishedCosts.addAndGet(sizeClass, -cost),
+        result);
+    return result;
   }
 }

@@ -9,6 +9,7 @@ import dev.factd.consensus.StateMachine;
 import dev.factd.core.api.NodeConfig;
 import dev.factd.core.node.Node;
 import dev.factd.protocol.GetRequest;
+import dev.factd.protocol.GetResponse;
 import dev.factd.protocol.Limits;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.protocol.WriteResponse;
@@ -81,6 +82,25 @@ class OverloadIsolationTest {
 
     assertThat(context.waitFor(getApi(context, 1).getEvidence(request)).getRecordsCount())
         .isEqualTo(2_000);
+  }
+
+  @Test
+  void lightWriterIsServedWhileLargeReadsWaitForTheirBarrier() {
+    TestCluster context = startCluster(Long.MAX_VALUE);
+    HeapBudgetTest.setHeapBytes(context, 256 << 20);
+    GetRequest request =
+        GetRequest.newBuilder()
+            .addAllKeys(IntStream.range(0, 2_000).mapToObj(index -> "rate/" + index).toList())
+            .build();
+    // No virtual time passes, so no barrier completes.
+    List<CompletableFuture<GetResponse>> reads =
+        Stream.generate(() -> getApi(context, 1).getEvidence(request)).limit(1_000).toList();
+    assertThat(reads.getLast()).isCompletedExceptionally();
+
+    CompletableFuture<WriteResponse> write =
+        getApi(context, 1).write(createPuts("list/", 10, VALUE_BYTES));
+
+    assertThat(context.waitFor(write).getRevision()).isPositive();
   }
 
   @Test
