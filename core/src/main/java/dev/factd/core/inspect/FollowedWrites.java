@@ -27,9 +27,9 @@ final class FollowedWrites {
   static final int MAX_TOTAL_CANDIDATE_COUNT = 1 << 17;
 
   // A write with at most this many keys causes no check of their total.
-  private static final int EXEMPT_KEY_COUNT = 16;
+  static final int EXEMPT_KEY_COUNT = 16;
   // The query, the set and the lists of one key.
-  private static final int BYTES_PER_KEY = 48;
+  static final int BYTES_PER_KEY = 48;
   // A wait polls about 20 times as often.
   private static final Duration MIN_IDLE_TIMEOUT = Duration.ofSeconds(1);
 

@@ -36,6 +36,7 @@ public final class HeapBudgets {
   private static final int OFFER_BYTES_PER_SHARD = 64;
   private static final int HINT_DIVISOR = 16;
   private static final int LEASE_DIVISOR = 8;
+  private static final int WAIT_DIVISOR = 8;
   private static final int CACHE_DIVISOR = 8;
   private static final long MIN_CACHE_BYTES = 128 << 10;
   private static final long MAX_CACHE_BYTES = 8 << 20;
@@ -96,6 +97,11 @@ public final class HeapBudgets {
   /** Returns the bytes that one shard's leases may use for their inputs and expected results. */
   public long getMaxLeaseBytes() {
     return heapBytes / LEASE_DIVISOR / replicaCount;
+  }
+
+  /** Returns the bytes that one shard's leader may use for the keys of running waits. */
+  public long getMaxWaitBytes() {
+    return heapBytes / WAIT_DIVISOR / replicaCount;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.factd.core.node;
 import dev.factd.core.api.Cancellation;
 import dev.factd.core.api.RequestException;
 import dev.factd.core.api.Requests;
+import dev.factd.core.inspect.WaitBudget;
 import dev.factd.core.table.KeyHash;
 import dev.factd.core.table.LongTable;
 import dev.factd.core.wire.InspectionRequest;
@@ -45,12 +46,14 @@ final class InspectionCalls {
 
   private final Member member;
   private final ClusterCalls calls;
+  private final WaitBudget waitBudget;
   // Only the node loop uses it.
   private long scheduledPollCount;
 
   InspectionCalls(Member member, ClusterCalls calls) {
     this.member = member;
     this.calls = calls;
+    waitBudget = new WaitBudget(member.getMemoryAdmission().getBudgets());
   }
 
   /** A cursor has the shard in its high 32 bits, and that shard's cursor in the rest. */
@@ -132,7 +135,8 @@ final class InspectionCalls {
     }
     long startNanos = member.loop.getNanoTime();
     return calls
-        .readAfterBarrier(() -> createQuery(request))
+        .readAfterBarrier(
+            () -> waitBudget.acquireQuery(createQuery(request), member.getLayout().getNodesCount()))
         .thenComposeAsync(
             query -> {
               Wait wait =
@@ -142,6 +146,7 @@ final class InspectionCalls {
                       TimeUnit.MILLISECONDS.toNanos(request.getWaitMs()),
                       cancellation,
                       new CompletableFuture<>());
+              var _ = wait.result().whenComplete((_, _) -> waitBudget.releaseQuery(query));
               pollShards(wait, !request.getIsContinuation());
               return wait.result();
             },

@@ -11,6 +11,7 @@ import dev.factd.simulation.model.Key;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.management.JMException;
@@ -55,10 +56,7 @@ class ConcurrentWaitsTest {
   @Test
   void shardForgetsTheKeysOfFinishedWaitsForLargeWrites() throws JMException {
     try (TestCluster context = new TestCluster(2)) {
-      WaitForRepairsRequest.Builder request = WaitForRepairsRequest.newBuilder().setWaitMs(1_000);
-      for (int index = 0; index < Limits.MAX_BATCH_COUNT; index++) {
-        request.addKeysBuilder().setKind(KeyKind.KEY_KIND_EVIDENCE).setKey("rate/" + index);
-      }
+      WaitForRepairsRequest.Builder request = createLargeWait();
       // Earlier tests may have left some, which can be collected at any time.
       long initialCount = countFollowedWrites();
 
@@ -71,6 +69,49 @@ class ConcurrentWaitsTest {
 
       assertThat(countFollowedWrites()).isBetween(1L, initialCount + 12);
     }
+  }
+
+  @Test
+  void runningWaitsForLargeWritesAreRefusedAboveTheirShareOfTheHeap() {
+    try (TestCluster context = new TestCluster(3)) {
+      HeapBudgetTest.setHeapBytes(context, 64 << 20);
+      context.defineFact("quote", Key.ofEvidence("rate/0"));
+      context.startWorker();
+      context.waitUntilValid("quote");
+      context.functionVersions.put(TestCluster.FUNCTION, 2);
+      context.runFor(1_000);
+      List<Long> revisions =
+          IntStream.range(0, 6)
+              .mapToObj(value -> context.putEvidence("rate/0", value).getRevision())
+              .toList();
+      LongFunction<CompletableFuture<RepairProgress>> startWait =
+          revision ->
+              context
+                  .getApi(1)
+                  .waitForRepairs(
+                      createLargeWait().setRevision(revision).build(), Cancellation.NONE);
+
+      var waits = revisions.stream().map(startWait::apply).toList();
+      var equalWait = startWait.apply(revisions.getFirst());
+      context.runFor(500);
+
+      // 8 MiB for three nodes are 58,254 keys for each.
+      assertThat(waits.subList(0, 3)).noneMatch(CompletableFuture::isDone);
+      assertThat(waits.subList(3, 6))
+          .allSatisfy(
+              wait -> assertThat(wait.exceptionNow()).hasMessageContaining("running waits"));
+      assertThat(context.waitFor(equalWait).getStaleCount()).isOne();
+      context.runFor(100);
+      assertThat(context.waitFor(startWait.apply(revisions.getLast())).getStaleCount()).isOne();
+    }
+  }
+
+  private static WaitForRepairsRequest.Builder createLargeWait() {
+    WaitForRepairsRequest.Builder request = WaitForRepairsRequest.newBuilder().setWaitMs(1_000);
+    for (int index = 0; index < Limits.MAX_BATCH_COUNT; index++) {
+      request.addKeysBuilder().setKind(KeyKind.KEY_KIND_EVIDENCE).setKey("rate/" + index);
+    }
+    return request;
   }
 
   /** Returns the number of reachable WriteProgress objects in this process. */
