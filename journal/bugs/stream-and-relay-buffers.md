@@ -9,7 +9,7 @@
 **Fix.** Each kind is counted, and limited to a quarter of the free off-heap memory (`BufferLimits`). A call with a large message past a limit ends with `RESOURCE_EXHAUSTED`.
 
 **What failed.** Workers at first shared the clients' count, with a higher limit that equalled theirs below 256 MiB of free memory. An independent tester (a model) showed that slow uploads then ended healthy workers' streams, and made facts FAILED.
-Workers now have their own count, and their messages are refused only below 9 MiB of free memory.
+Refusing workers' messages only below 9 MiB of free memory [exhausted it](large-results-exhaust-direct-memory.md).
 
 **Rejected by reasoning.** Not reading a stream: gRPC has already granted its window, and buffers that much anyway.
 

@@ -60,6 +60,10 @@ final class WorkStream implements Session<WorkRequest> {
     if (isClosed) {
       return;
     }
+    if (request.getIsInterrupted()) {
+      closeSession(false);
+      return;
+    }
     try {
       if (request.hasResume()) {
         resumeSession(request);
@@ -184,10 +188,14 @@ final class WorkStream implements Session<WorkRequest> {
 
   @Override
   public void close() {
+    closeSession(true);
+  }
+
+  private void closeSession(boolean mayHaveCrashed) {
     isClosed = true;
     WorkerSession worker = session;
     if (worker != null && shards.getWorkerSessions().removeSession(worker, sink)) {
-      shards.runOnLeaders(leader -> leader.getRepairs().removeWorker(worker));
+      shards.runOnLeaders(leader -> leader.getRepairs().removeWorker(worker, mayHaveCrashed));
     }
   }
 }

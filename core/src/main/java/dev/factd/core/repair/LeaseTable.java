@@ -330,10 +330,15 @@ final class LeaseTable {
     }
   }
 
-  void revokeLeases(WorkerSession session) {
+  void revokeLeases(WorkerSession session, boolean mayHaveCrashed) {
     for (ActiveLease lease : copyAll()) {
-      if (lease.offer.getSession().equals(session)) {
+      if (!lease.offer.getSession().equals(session)) {
+        continue;
+      }
+      if (mayHaveCrashed) {
         revokeLease(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
+      } else {
+        releaseLease(lease, Outcome.OUTCOME_TOKEN_SUPERSEDED);
       }
     }
   }

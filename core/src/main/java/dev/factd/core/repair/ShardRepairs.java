@@ -328,8 +328,8 @@ public final class ShardRepairs {
     }
   }
 
-  public void removeWorker(WorkerSession session) {
-    leases.revokeLeases(session);
+  public void removeWorker(WorkerSession session, boolean mayHaveCrashed) {
+    leases.revokeLeases(session, mayHaveCrashed);
     workers.removeWorker(session);
   }
 

@@ -17,27 +17,33 @@ public record BufferLimits(LongSupplier headroomBytes) {
   // Above the size of the largest write.
   private static final long MIN_BYTES = 9 << 20;
   private static final long MAX_BYTES = 1 << 30;
+  private static final long LOW_HEADROOM_BYTES = 64 << 20;
 
-  /**
-   * The end of a worker's stream counts as a crash of its runs. So its messages are refused only if
-   * the memory {@link #isExhausted}.
-   */
   static boolean isWorkStream(ServerCall<?, ?> call) {
     return call.getMethodDescriptor()
         .getFullMethodName()
         .equals(FactdGrpc.getWorkMethod().getFullMethodName());
   }
 
-  boolean isExhausted() {
-    return headroomBytes.getAsLong() < MIN_BYTES;
+  /**
+   * Returns the limit of one kind of buffer for clients and workers together. It falls as the
+   * buffers grow, so they take at most half of the memory that was free. Only this limit applies to
+   * workers, since the end of a worker's stream repeats its runs.
+   */
+  long getMaxTotalBytes() {
+    return Math.max(headroomBytes.getAsLong(), 2 * MIN_BYTES);
   }
 
-  /** Returns the limit of the unread requests, which no other limit exceeds. */
+  boolean isMemoryLow() {
+    return headroomBytes.getAsLong() < LOW_HEADROOM_BYTES;
+  }
+
+  /** Returns the limit of the unread requests. */
   long getHardLimitBytes() {
     return Math.clamp(headroomBytes.getAsLong() / HEADROOM_DIVISOR, MIN_BYTES, MAX_BYTES);
   }
 
-  /** Returns the limit of the incomplete messages of clients, and of those of workers. */
+  /** Returns the limit of the incomplete messages of clients. */
   long getMaxUploadBytes() {
     return Math.min(getHardLimitBytes(), Limits.MAX_MESSAGE_BYTES);
   }

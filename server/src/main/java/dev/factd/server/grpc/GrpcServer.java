@@ -116,7 +116,11 @@ public final class GrpcServer implements Closeable {
               public void channelRead(ChannelHandlerContext context, Object connection) {
                 ((Channel) connection)
                     .pipeline()
-                    .addFirst(new ClientDelay(), new WindowLimiter(bufferLimits, unreadBytes));
+                    .addFirst(
+                        new ClientDelay(),
+                        new ReadLimiter(bufferLimits),
+                        new WindowLimiter(bufferLimits, unreadBytes),
+                        new FrameCumulator());
                 context.fireChannelRead(connection);
               }
             });

@@ -31,7 +31,7 @@ final class RelayBudget {
     if (call.getMethodDescriptor().getType().clientSendsOneMessage()) {
       return MAX_EXEMPT_UNARY_BYTES;
     }
-    return BufferLimits.isWorkStream(call) && !limits.isExhausted()
+    return BufferLimits.isWorkStream(call) && byteCountsByTargetId.sum() < limits.getMaxTotalBytes()
         ? Integer.MAX_VALUE
         : UploadLimiter.MAX_EXEMPT_BYTES;
   }

@@ -3,6 +3,7 @@ package dev.factd.server.grpc;
 import com.google.common.base.Throwables;
 import com.google.protobuf.MessageLite;
 import dev.factd.protocol.Headers;
+import dev.factd.protocol.WorkRequest;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -37,7 +38,9 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
   private boolean needsRequest = true;
   private boolean needsResponse = true;
   private boolean needsHalfClose;
+  private boolean isHalfClosed;
   private boolean isClosed;
+  private boolean isInterrupted;
   private int countedBytes;
 
   /** Call it in the context of {@code inbound}, which has the deadline. */
@@ -74,16 +77,34 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
     }
     isClosed = true;
     if (outbound != null) {
-      outbound.cancel("the relayed call has ended", null);
+      if (!isInterrupted) {
+        outbound.cancel("the relayed call has ended", null);
+      }
       // Once the connection is lost, gRPC releases unread responses only by delivering them.
       outbound.request(Integer.MAX_VALUE);
     }
-    releaseBytes(status);
+    if (!isInterrupted) {
+      releaseBytes(status);
+    }
     Throwable cause = status.getCause();
     String description =
         ("relayed to node " + targetId + ": " + status.getDescription())
             + (cause == null ? "" : " (" + Throwables.getRootCause(cause).getMessage() + ")");
     inbound.close(status.isOk() ? status : status.withDescription(description), trailers);
+  }
+
+  /**
+   * Ends a call for lack of memory. A cancellation would look like a worker's crash to the target,
+   * so a worker's stream is half-closed instead. Its bytes count until the target has ended it.
+   */
+  @SuppressWarnings("unchecked") // Q is WorkRequest on a worker's stream.
+  private void interruptCall(String description) {
+    if (outbound != null && !isHalfClosed && BufferLimits.isWorkStream(inbound)) {
+      isInterrupted = true;
+      outbound.sendMessage((Q) UploadLimiter.INTERRUPTION);
+      outbound.halfClose();
+    }
+    close(Status.RESOURCE_EXHAUSTED.withDescription(description));
   }
 
   /**
@@ -116,6 +137,10 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
       queueStep(() -> close(refusal.status()));
       return;
     }
+    if (request instanceof WorkRequest work && work.getIsInterrupted()) {
+      queueStep(() -> interruptCall("the relay lacks the memory for this stream's requests"));
+      return;
+    }
     // It counts from here on, since it takes heap while it waits for the relay loop.
     int byteCount = ((MessageLite) request).getSerializedSize();
     if (budget.tryAddBytes(targetId, byteCount, budget.getMaxExemptBytes(inbound))) {
@@ -123,11 +148,10 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
     } else {
       queueStep(
           () ->
-              close(
-                  Status.RESOURCE_EXHAUSTED.withDescription(
-                      "the unanswered relayed requests for that node exceed its share of at most "
-                          + RelayBudget.MAX_TARGET_BYTES
-                          + " bytes")));
+              interruptCall(
+                  "the unanswered relayed requests for that node exceed its share of at most "
+                      + RelayBudget.MAX_TARGET_BYTES
+                      + " bytes"));
     }
   }
 
@@ -180,6 +204,7 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
     }
     if (needsHalfClose) {
       needsHalfClose = false;
+      isHalfClosed = true;
       outbound.halfClose();
     }
     // gRPC never signals readiness for a call with a single request.
@@ -215,6 +240,9 @@ final class RelayedCall<Q, R> extends ServerCall.Listener<Q> {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
+      if (isInterrupted) {
+        budget.releaseBytes(targetId, countedBytes);
+      }
       close(status, selectRelayedHeaders(trailers));
     }
 

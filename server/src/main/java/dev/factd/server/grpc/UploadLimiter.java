@@ -1,5 +1,6 @@
 package dev.factd.server.grpc;
 
+import dev.factd.protocol.WorkRequest;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class UploadLimiter extends ServerStreamTracer.Factory implements ServerInterceptor {
   /** A message up to this size is neither counted nor refused. */
   static final int MAX_EXEMPT_BYTES = 64 << 10;
+
+  /** The last request of a worker's stream that a node has ended for lack of memory. */
+  static final WorkRequest INTERRUPTION = WorkRequest.newBuilder().setIsInterrupted(true).build();
 
   private static final Context.Key<Upload> UPLOAD = Context.key("upload");
 
@@ -79,6 +83,7 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
     private long byteCount;
     private long countedBytes;
     private boolean isWorker;
+    private volatile boolean isResetByNode;
     // Null once the call has ended.
     private @Nullable List<Runnable> completionActions;
 
@@ -127,14 +132,16 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
       if (counted == null || byteCount <= MAX_EXEMPT_BYTES) {
         return;
       }
-      long totalBytes = getUsedBytes().addAndGet(byteCount - countedBytes);
+      long usedBytes = getUsedBytes().addAndGet(byteCount - countedBytes);
+      // Half of the workers' limit is left to the messages that are under way, so that some finish.
+      long limitBytes =
+          isWorker
+              ? limits.getMaxTotalBytes() / (countedBytes == 0 ? 2 : 1)
+              : limits.getMaxUploadBytes();
       countedBytes = byteCount;
-      if (isWorker && !limits.isExhausted()) {
-        return;
-      }
-      long limitBytes = limits.getMaxUploadBytes();
+      long totalBytes = isWorker ? usedBytes + clientBytes.get() : usedBytes;
       // A message above the limit succeeds while it is almost the only one.
-      if (totalBytes > limitBytes && totalBytes - byteCount > limitBytes / 4) {
+      if (totalBytes > limitBytes && usedBytes - byteCount > limitBytes / 4) {
         stopCounting();
         counted.refuse(
             Status.RESOURCE_EXHAUSTED.withDescription(
@@ -149,6 +156,7 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
 
     @Override
     public void streamClosed(Status status) {
+      isResetByNode = WindowLimiter.hasCaused(status);
       stopCounting();
       completeUpload();
     }
@@ -208,12 +216,21 @@ final class UploadLimiter extends ServerStreamTracer.Factory implements ServerIn
         upload.completeUpload();
       }
 
+      @Override
+      @SuppressWarnings("unchecked") // Q is WorkRequest on a worker's stream.
+      public void onCancel() {
+        if ((refusable.isRefused || upload.isResetByNode) && BufferLimits.isWorkStream(call)) {
+          super.onMessage((Q) INTERRUPTION);
+        }
+        super.onCancel();
+      }
+
       // The handler has not ended a refused call, so it frees its resources as after a
       // cancellation.
       @Override
       public void onComplete() {
         if (refusable.isRefused) {
-          super.onCancel();
+          onCancel();
         } else {
           super.onComplete();
         }

@@ -1,5 +1,6 @@
 package dev.factd.server.grpc;
 
+import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -61,6 +62,12 @@ final class WindowLimiter extends ChannelInboundHandlerAdapter {
       largeStreams.forEach(stream -> resetStream(context, stream));
       countUnreadBytes(context);
     }
+  }
+
+  /** Returns whether a stream that has ended with {@code status} was reset by this class. */
+  static boolean hasCaused(Status status) {
+    return status.getCause() instanceof Http2Exception error
+        && error.error() == Http2Error.ENHANCE_YOUR_CALM;
   }
 
   /** The client gets RESOURCE_EXHAUSTED. Trailers could wait behind responses that it ignores. */

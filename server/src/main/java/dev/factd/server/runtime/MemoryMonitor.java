@@ -36,6 +36,11 @@ final class MemoryMonitor {
    */
   private static final long BUFFER_RESERVE_BYTES = 4L << 20;
 
+  /** Buffers in this last part of the limit would cause the refusal of the results in them. */
+  private static final int GROWTH_RESERVE_DIVISOR = 8;
+
+  private static final long MAX_GROWTH_RESERVE_BYTES = 64L << 20;
+
   private final List<MemoryPoolMXBean> pools = ManagementFactory.getMemoryPoolMXBeans();
   // It includes the automatic arenas of the tables.
   private final BufferPoolMXBean directPool =
@@ -68,9 +73,12 @@ final class MemoryMonitor {
     maxOffHeapBytes = this.directLimitBytes;
   }
 
-  /** Returns the off-heap memory that is free now. Any thread may call this. */
+  /** Returns the off-heap memory that is free for buffers now. Any thread may call this. */
   long getOffHeapHeadroomBytes() {
-    return maxOffHeapBytes - directPool.getMemoryUsed();
+    long limitBytes = maxOffHeapBytes;
+    return limitBytes
+        - Math.min(limitBytes / GROWTH_RESERVE_DIVISOR, MAX_GROWTH_RESERVE_BYTES)
+        - directPool.getMemoryUsed();
   }
 
   /** {@code tableSize} is the memory of the tables that are in use. */

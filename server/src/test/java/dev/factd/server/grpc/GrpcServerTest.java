@@ -479,6 +479,84 @@ final class GrpcServerTest {
   }
 
   @Test
+  void interruptsOnlyTheWorkersWhoseIncompleteMessagesExceedTheFreeMemory() throws Exception {
+    headroomBytes = 20 << 20;
+    CompletableFuture<Void> gate = blockConnectionThread();
+    Queue<Boolean> interruptionFlags = new ConcurrentLinkedQueue<>();
+    workHandler = request -> interruptionFlags.add(request.getIsInterrupted());
+    int workerCount = 12;
+    for (int count = 0; count < workerCount; count++) {
+      openWorkStream(channel, new CompletableFuture<>()).sendMessage(createResult(3 << 20));
+    }
+
+    gate.complete(null);
+
+    await().atMost(Duration.ofSeconds(60)).until(() -> interruptionFlags.size() >= workerCount);
+    assertThat(interruptionFlags).hasSize(workerCount).contains(true, false);
+  }
+
+  /** The relay resets a stream with many small messages, and refuses a large message. */
+  @ParameterizedTest
+  @CsvSource({"60000, 100, RST_STREAM", "4000000, 1, unanswered relayed requests"})
+  void relayTellsTheTargetThatItHasInterruptedAWorker(
+      int valueBytes, int messageCount, String expectedMessage) throws Exception {
+    Channel relayChannel = startRelay();
+    Semaphore arrivals = new Semaphore(0);
+    CompletableFuture<Void> interruption = new CompletableFuture<>();
+    workHandler =
+        request -> {
+          arrivals.release();
+          if (request.getIsInterrupted()) {
+            interruption.complete(null);
+          }
+        };
+    CompletableFuture<Status> end = new CompletableFuture<>();
+    var calls = Stream.generate(() -> openWorkStream(relayChannel, end)).limit(16).toList();
+    calls.forEach(call -> call.sendMessage(WorkRequest.getDefaultInstance()));
+    arrivals.acquire(calls.size());
+    headroomBytes = 0;
+    CompletableFuture<Void> resumption = stallRelayTarget();
+    try {
+      for (var call : calls) {
+        for (int count = 0; count < messageCount; count++) {
+          call.sendMessage(createResult(valueBytes));
+        }
+        await().atMost(Duration.ofSeconds(60)).until(() -> call.isReady() || end.isDone());
+      }
+
+      assertThat(end.get(60, TimeUnit.SECONDS).getDescription()).contains(expectedMessage);
+    } finally {
+      // The target shares this limit, and must not be the node that interrupts a stream.
+      headroomBytes = Long.MAX_VALUE;
+      resumption.complete(null);
+    }
+    assertThat(interruption).succeedsWithin(Duration.ofSeconds(60));
+  }
+
+  private static ClientCall<WorkRequest, WorkResponse> openWorkStream(
+      Channel target, CompletableFuture<Status> end) {
+    var call = target.newCall(FactdGrpc.getWorkMethod(), CallOptions.DEFAULT);
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            end.complete(status);
+          }
+        },
+        new Metadata());
+    return call;
+  }
+
+  private static WorkRequest createResult(int valueBytes) {
+    WorkRequest.Builder message = WorkRequest.newBuilder();
+    message
+        .addResultsBuilder()
+        .addResultsBuilder()
+        .setValue(ByteString.copyFrom(new byte[valueBytes]));
+    return message.build();
+  }
+
+  @Test
   void relayEndsStreamsWhoseMessagesWaitForAStalledTarget() throws Exception {
     FactdGrpc.FactdStub relayed = FactdGrpc.newStub(startRelay());
     CompletableFuture<Throwable> failure = new CompletableFuture<>();

@@ -68,6 +68,26 @@ class CrashingFactTest {
   }
 
   @SeededTest
+  void streamsThatANodeEndsForLackOfMemoryCountAsNoCrash(long seed) {
+    try (TestCluster context = new TestCluster(seed)) {
+      context.defineQuote();
+
+      for (int count = 0; count < 5; count++) {
+        ManualWorker worker = new ManualWorker(context, SHARD_LEADER);
+        worker.takeJob();
+        worker.interruptStream();
+        assertThat(context.lookupFact(SHARD_LEADER, "quote").getStatus())
+            .isEqualTo(FactStatus.FACT_STATUS_STALE);
+      }
+
+      ManualWorker worker = startWorker(context);
+      Job job = worker.takeJob();
+      assertThat(job.needsStartConfirmation()).isFalse();
+      assertThat(worker.commitJob(job)).isEqualTo(Outcome.OUTCOME_ACCEPTED);
+    }
+  }
+
+  @SeededTest
   void correctedInputIsTriedAtOnce(long seed) {
     try (TestCluster context = new TestCluster(seed)) {
       context.defineQuote();

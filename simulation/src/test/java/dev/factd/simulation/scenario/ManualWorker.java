@@ -120,6 +120,13 @@ final class ManualWorker {
     context.waitUntil(() -> finishedJobs.remove(job));
   }
 
+  /** Ends the stream as a node does that lacks the memory for its messages. */
+  void interruptStream() {
+    stream.sendRequest(WorkRequest.newBuilder().setIsInterrupted(true).build());
+    context.runFor(10);
+    close();
+  }
+
   void close() {
     stream.close();
   }
