@@ -24,7 +24,7 @@ handshake precedes any new message. A process that gets a report above its own c
 | With it, and no history after the snapshot | Nothing is detected, and no node stops. |
 
 **Cost.** An atomic increment for each received frame, 13 bytes at most every 10 ms on each connection, and 24 bytes in a hello. The CPU time was not measured.
-The reports are in a heartbeat's payload and at the end of the hello, both of which 0.6.0 ignores, so they need no feature level.
+The reports are in a heartbeat's payload and at the end of the hello, from feature level 1 on. Nothing is detected before `upgrade finalize`.
 If all machines are reverted to snapshots of different instants, all but the newest may set their replicas aside, and the cluster then needs `--force-members`.
 
 **What remains.** A peer that has heard nothing since the snapshot [cannot know](../undetected-recoveries.md). One that has restarted has forgotten the reports, which are only in memory.

@@ -12,7 +12,7 @@ record Frame(int channel, byte[] payload) {
   /** Carries a {@link Hello}, and then each newer announcement of its sender. */
   static final int HELLO_CHANNEL = 0;
 
-  /** Carries a report of the {@link RevertDetector}. */
+  /** Is empty, or carries a report of the {@link RevertDetector}. */
   static final int HEARTBEAT_CHANNEL = 1;
 
   static final int RELAY_CHANNEL = 2;

@@ -75,9 +75,11 @@ record Hello(
     output.writeByte(lane.ordinal());
     output.writeUTF(advertisedAddress);
     output.writeByte(threadIndex);
-    output.writeLong(receiverReport.processId().getMostSignificantBits());
-    output.writeLong(receiverReport.processId().getLeastSignificantBits());
-    output.writeLong(receiverReport.frameCount());
+    if (!receiverReport.equals(RevertDetector.Report.NONE)) {
+      output.writeLong(receiverReport.processId().getMostSignificantBits());
+      output.writeLong(receiverReport.processId().getLeastSignificantBits());
+      output.writeLong(receiverReport.frameCount());
+    }
     return bytes.toByteArray();
   }
 
@@ -120,9 +122,9 @@ record Hello(
         readReport(input));
   }
 
-  /** The hello of release 0.6.0 ends before the report. */
+  /** A hello without a report ends here, so one with a later field must have the report too. */
   private static RevertDetector.Report readReport(DataInputStream input) throws IOException {
-    return input.available() == 0
+    return input.available() < 3 * Long.BYTES
         ? RevertDetector.Report.NONE
         : new RevertDetector.Report(new UUID(input.readLong(), input.readLong()), input.readLong());
   }

@@ -182,6 +182,11 @@ public final class PeerTransport implements Closeable {
     return context.clusterUid();
   }
 
+  /** Starts the reports that reveal a revert of this process. Release 0.6.0 lacks them. */
+  public void enableRevertReports() {
+    context.revertDetector().enableReports();
+  }
+
   public IncarnationTable getIncarnations() {
     return context.incarnations();
   }

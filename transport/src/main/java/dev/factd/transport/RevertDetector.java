@@ -28,6 +28,7 @@ final class RevertDetector {
   private final Map<Integer, AtomicLong> frameCountsByPeer = new ConcurrentHashMap<>();
   private final Map<Integer, Report> reportsByPeer = new ConcurrentHashMap<>();
   private final AtomicBoolean isReverted = new AtomicBoolean();
+  private volatile boolean isReporting;
 
   /** {@code revertHandler} runs at most once, with the id of the peer that revealed the revert. */
   RevertDetector(UUID processId, IntConsumer revertHandler) {
@@ -41,13 +42,20 @@ final class RevertDetector {
     getFrameCount(peerId).incrementAndGet();
   }
 
-  /** Returns a heartbeat with this process's report to {@code peerId}. */
+  void enableReports() {
+    isReporting = true;
+  }
+
+  /** Returns a heartbeat with this process's report to {@code peerId}, or an empty one. */
   Frame createHeartbeat(int peerId) {
+    if (!isReporting) {
+      return new Frame(Frame.HEARTBEAT_CHANNEL, new byte[0]);
+    }
     byte[] payload = ByteBuffer.allocate(Long.BYTES).putLong(getFrameCount(peerId).get()).array();
     return new Frame(Frame.HEARTBEAT_CHANNEL, payload);
   }
 
-  /** Records the report in {@code heartbeat}. Release 0.6.0 sends none, and ignores them. */
+  /** Records the report in {@code heartbeat}, if it has one. */
   void recordHeartbeat(Hello sender, Frame heartbeat) {
     if (heartbeat.payload().length >= Long.BYTES) {
       reportsByPeer.merge(

@@ -140,7 +140,10 @@ final class SendQueue {
   private void writeReportIfDue() {
     if (flushedNanos - reportedNanos >= REPORT_INTERVAL_NANOS) {
       reportedNanos = flushedNanos;
-      channel.write(heartbeatSupplier.get().encode(channel.alloc()));
+      Frame heartbeat = heartbeatSupplier.get();
+      if (heartbeat.payload().length > 0) {
+        channel.write(heartbeat.encode(channel.alloc()));
+      }
     }
   }
 

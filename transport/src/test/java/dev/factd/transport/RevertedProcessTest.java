@@ -129,6 +129,19 @@ final class RevertedProcessTest {
   }
 
   @Test
+  void processSendsNoReportUntilTheyAreEnabled() throws IOException {
+    TestProcess peer = new TestProcess(PEER_ID, 1);
+    TestProcess original = new TestProcess(0, 1);
+    exchangeMessages(original, peer);
+    original.close();
+
+    TestProcess reverted = new TestProcess(0, 1);
+    reverted.connectTo(PEER_ID);
+
+    assertThat(isDetectedBeforeAMessage(reverted, peer)).isFalse();
+  }
+
+  @Test
   void restartIsNoRevert() throws IOException {
     TestProcess peer = new TestProcess(PEER_ID, 1);
     runUntilReported(0, peer);
@@ -143,6 +156,7 @@ final class RevertedProcessTest {
   void reconnectionIsNoRevert() throws IOException {
     TestProcess peer = new TestProcess(PEER_ID, 1);
     TestProcess process = new TestProcess(0, 1);
+    process.transport.enableRevertReports();
     exchangeMessages(process, peer);
     process.transport.setPeerAddresses(Map.of(PEER_ID, formatAddress(2)));
     waitUntil(() -> !process.transport.isConnected(PEER_ID));
@@ -171,6 +185,7 @@ final class RevertedProcessTest {
 
   private void runUntilReported(int nodeId, TestProcess peer) throws IOException {
     TestProcess original = new TestProcess(nodeId, 1);
+    original.transport.enableRevertReports();
     exchangeMessages(original, peer);
     original.close();
   }

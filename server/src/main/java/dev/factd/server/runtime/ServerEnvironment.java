@@ -62,6 +62,7 @@ public final class ServerEnvironment implements Environment {
   private static final int MAX_SHARD_LINK_NODE_COUNT = 11;
 
   private static final int MAX_INLINE_REPLY_BYTES = 4 << 20;
+  private static final int REVERT_REPORT_FEATURE_LEVEL = 1;
   private static final int CHANNEL = PeerTransport.FIRST_CHANNEL;
 
   private final EventLoops loops;
@@ -196,6 +197,9 @@ public final class ServerEnvironment implements Environment {
         layout.getNodesList().stream().collect(toMap(NodeInfo::getId, NodeInfo::getPeerAddress)));
     consensus.ignoreNodes(nodeId -> peerFilter.isIgnored(layout, nodeId));
     transport.getIncarnations().setFormerNodeIds(Layouts.getFormerNodeIds(layout));
+    if (layout.getFeatureLevel() >= REVERT_REPORT_FEATURE_LEVEL) {
+      transport.enableRevertReports();
+    }
     layoutFile.saveLayout(layout);
     if (Layouts.isFormerNode(layout, transport.getNodeId())) {
       removalHandler.run();
