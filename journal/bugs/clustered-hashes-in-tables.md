@@ -15,4 +15,4 @@ The [budget of a task](../task-budget.md) then showed the same for facts that ar
 
 **Cost.** A table that grows past 300,000 hashes returns to 128 partitions, and tolerates clusters only as before.
 
-**Tests.** `RolloutProbeLengthTest`, and the task budget in `DefinitionChangeBeforeRecoveryTest`.
+**Tests.** `RolloutProbeLengthTest`, and the task budget in `DefinitionChangeBeforeRecoveryTest`. `RolloutCostTest` is expected to fail: for 1,000 facts, a rollout takes 52,012 simulated events and a storm 14,888.

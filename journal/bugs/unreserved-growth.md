@@ -10,7 +10,7 @@
 | The keys of up to 1,024 running waits in each shard | The node that gets a wait refuses it with `OVERLOADED` above its share of an eighth of the heap (`WaitBudget`). Equal waits count once. | `ConcurrentWaitsTest.runningWaitsForLargeWritesAreRefusedAboveTheirShareOfTheHeap` |
 | Growing values could take the 192 bytes that a definition had reserved. | They are reported as reserved, not as expected. `REPAIR` is 1% above the highest level of growth. | `MemoryAdmissionTest.growingValuesLeaveTheReservationsOfFirstCommits` |
 
-**Cost.** Before its first recovery, a node admits about a fifth fewer facts with 100 evidence inputs. `fullFollowerHasRoomForTheIndexOfALeader` has the same bounds, and now adds that reserve.
+**Cost.** Before its first recovery, a node admits about a fifth fewer facts with 100 evidence inputs. `fullFollowerHasRoomForTheIndexOfALeader` therefore runs after a recovery.
 
 **Not fixable by admission (K46).** `admittedFactsWithSmallValuesCommit` and `admittedFactsWithLargeValuesCommit` send the same requests until the define is answered, and the second's values exceed the whole limit.
 A rule that refuses the second refuses the first, and with the only safe bound of 1 MiB a fact, it refuses every import before the workers run. Only values on disk would fix it.

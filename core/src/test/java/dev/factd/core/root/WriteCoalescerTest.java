@@ -1,5 +1,6 @@
 package dev.factd.core.root;
 
+import static dev.factd.testsupport.OpenBugException.assertBugIsFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -15,11 +16,13 @@ import dev.factd.protocol.Limits;
 import dev.factd.protocol.Put;
 import dev.factd.protocol.WriteId;
 import dev.factd.protocol.WriteRequest;
+import dev.factd.testsupport.OpenBugException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteCoalescerTest {
   private static final ByteString VALUE = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
@@ -38,6 +41,23 @@ class WriteCoalescerTest {
   @ParameterizedTest
   @CsvSource({"256, true", "2048, false"})
   void numberOfHeldWritesGrowsWithTheHeap(long heapMebibytes, boolean isPublishedEarly) {
+    submitFastFeed(heapMebibytes);
+
+    assertThat(publishedWrites.isEmpty()).isNotEqualTo(isPublishedEarly);
+  }
+
+  /** A publication outdates the run for which the writes are held. */
+  @Test
+  @ExpectedToFail(
+      value = "Writes above the limit of held writes are published, not delayed at their clients",
+      withExceptions = OpenBugException.class)
+  void holdOutlastsAFastFeedOnASmallHeap() {
+    submitFastFeed(256);
+
+    assertBugIsFixed(() -> assertThat(publishedWrites.size()).isZero());
+  }
+
+  private void submitFastFeed(long heapMebibytes) {
     budgets.update(heapMebibytes << 20, 1);
     WriteCoalescer coalescer = createCoalescerWithHotKey("hot");
     WriteRequest write =
@@ -49,8 +69,6 @@ class WriteCoalescerTest {
     for (int count = 0; count < 150_000; count++) {
       submitWrite(coalescer, write);
     }
-
-    assertThat(publishedWrites.isEmpty()).isNotEqualTo(isPublishedEarly);
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.factd.protocol.Definition;
 import dev.factd.protocol.FactStatus;
 import dev.factd.protocol.Outcome;
 import dev.factd.protocol.Topology;
+import dev.factd.protocol.UnsubscribeRequest;
 import dev.factd.protocol.WorkRequest;
 import dev.factd.protocol.WriteRequest;
 import dev.factd.simulation.client.Worker;
@@ -177,12 +178,15 @@ class MemoryAdmissionTest {
     }
   }
 
-  /**
-   * Only a follower has a limit. The closures are segments, which reserve nothing for a recovery.
-   */
+  /** Only a follower has a limit. After a first recovery, facts reserve nothing for another. */
   @Test
   void fullFollowerHasRoomForTheIndexOfALeader() {
     try (TestCluster context = new TestCluster(10)) {
+      RolloutCompletionTest.recoverAllNodes(context);
+      UnsubscribeRequest deletion = UnsubscribeRequest.newBuilder().setName("recovered").build();
+      context.callWithRetries(api -> api.unsubscribe(deletion));
+      context.startSubscriber("recovered");
+      context.electLeader(TestCluster.SHARD_GROUP, TestCluster.SHARD_LEADER);
       long followerLimitBytes = 4_000_000;
       context
           .cluster
@@ -203,10 +207,7 @@ class MemoryAdmissionTest {
               })
           .hasMessageContaining("short of memory");
 
-      var shard = context.getStatus(TestCluster.SHARD_LEADER).getShards(0);
-      // A recovery would add 7 bytes for each key, of which 5% of the limit need no reserve.
-      long reservedBytes = 7 * 101 * shard.getFactCount() - followerLimitBytes / 20;
-      assertThat(shard.getMemoryBytes() + reservedBytes)
+      assertThat(context.getStatus(TestCluster.SHARD_LEADER).getShards(0).getMemoryBytes())
           .isBetween(followerLimitBytes * 65 / 100, followerLimitBytes * 85 / 100);
     }
   }
@@ -244,6 +245,30 @@ class MemoryAdmissionTest {
                 }
               })
           .hasMessageContaining("short of memory");
+
+      context.startWorker();
+      context.runFor(30_000);
+
+      assertThat(getStaleCount(context)).isZero();
+    }
+  }
+
+  @Test
+  void firstCommitsWithinTheirReservationFitAfterValuesHaveGrownToTheirLevel() {
+    try (TestCluster context = new TestCluster(14)) {
+      context.waitFor(startPuts(context, 0, 0, 100, 9_000));
+      context.waitFor(startDefines(context, 0, 16_000, createProgram(5)));
+      limitMemory(context, 3, 10_000_000);
+      assertThatThrownBy(
+              () -> {
+                for (int valueBytes = 9_000; valueBytes < 200_000; valueBytes += valueBytes / 10) {
+                  for (int index = 0; index < 100; index += 5) {
+                    context.waitFor(startPuts(context, 0, index, 5, valueBytes));
+                    context.runFor(300);
+                  }
+                }
+              })
+          .hasMessageContaining("over 90%");
 
       context.startWorker();
       context.runFor(30_000);

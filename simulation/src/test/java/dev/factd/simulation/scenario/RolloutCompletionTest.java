@@ -224,7 +224,7 @@ class RolloutCompletionTest {
     waitForState(context, ROLLOUT_STATE_PAUSED);
   }
 
-  private static void recoverAllNodes(TestCluster context) {
+  static void recoverAllNodes(TestCluster context) {
     List<Integer> nodeIds = List.of(0, 1, 2);
     nodeIds.forEach(context.cluster::crashNode);
     nodeIds.forEach(id -> context.cluster.startWithRecoveryFlag(id, Set.copyOf(nodeIds)));
