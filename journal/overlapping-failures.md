@@ -43,7 +43,7 @@ such timeouts. They now only pause it. The simulation has that history; the runs
 | All root voters restart beside a demoted node | Stays. That node may have continued the cluster with `--force-members`. |
 
 A removed node's log therefore never shows its removal. If it also loses both layout files, it equals a removed node on an old copy, which does harm only beside a second old disk.
-Both changes rest on this argument and on the simulation; the Spin model has no layout.
+The Spin model has no layout, so both changes rest on this argument, the simulation and [two mutations](bugs/unexplained-failures.md#rules-that-rested-on-argument).
 
 A demotion is now one joint configuration. The previous Raft allowed no outgoing voter to be a learner, so the node was briefly no member, and the controller needed a rule that added it without a barrier.
 
@@ -70,4 +70,7 @@ Every figure is worse, so commits keep their majority.
 | All replicas of a shard are wiped; a recovery loses a split | The set-up needs three root voters among five nodes, and the default is now five. | `RecoveryTest.shardWhoseReplicasAreAllEmpty*`, `lostSplitWaitsForTheOperator*` |
 | The preferred leader downloads a snapshot | No download starts. The script's 1.2 MB fit the send window of 9 MiB, so the stalled follower gets every entry. | `SnapshotTest.leaderKeepsItsTermWhileTheTargetOfATransferDownloadsASnapshot` |
 
-All three pass on 0.6.0 once their set-up is adjusted, with the same assertions. The first two need `--max-root-voters 3`. The third needs 96 MB of definitions, a stall of 25 s and a download rate of 400 kB/s.
+All three pass on 0.6.0 once their set-up is adjusted, with the same assertions. The first two need `--max-root-voters 3`. The third needs 96 MB of definitions, syncs of 6 s and a download rate of 400 kB/s. All three scripts have been repaired so.
+
+**A wrong repair.** This entry first gave a stall of 25 s for the third, with which the script passed even with the bug. After a sync of over 7 s, a node is not ready until it has caught up,
+so the leader attempts no transfer to it. The script now also requires that the node is ready and not degraded in half of its samples. A changed set-up must be shown to fail with the bug.

@@ -51,7 +51,7 @@ To confirm these causes, I applied only the fixes to the commit on which eight o
 
 I expected the ported scenario tests to need work. Once leaders could keep their role, the rest failed only on narrow margins, which later timing
 changes removed: `StarvationTest.chainCommitsWhileItsManyRatesChangeInTurn` (7.1 s against 7), `HeapBudgetTest.largeFactsAreRedefinedInStepsThatFitTheLog`
-(22 entries against 21) and one case of `VoterChangeTest`. I did not find out why, so they may fail again. `SnapshotMemoryTest` now writes 300 entries, not 150,
+(22 entries against 21) and one case of `VoterChangeTest`. [The causes](bugs/unexplained-failures.md#narrow-margins) were found later. `SnapshotMemoryTest` now writes 300 entries, not 150,
 to force its compaction.
 
 ## State of the gate
@@ -122,7 +122,7 @@ Only a trusted replica with one voter reaches those lines. So the 2,877 seeds am
 | --- | --- | --- | --- |
 | 10046522 | Violation | [Both hosts of a moving shard led it](bugs/trusted-move-has-two-only-voters.md) after `--trust-disk`. | Fixed |
 | 10059087 | Stall | A fact had failed on all three workers, and its retries were up to 30 s apart when two workers broke. One of those had fewer than three failures in a row, so the retries alternated between it and the next worker in the list, the other broken one. With a longer timeout, the storm ended after 152 s. | A known issue, with a test |
-| 10089934 | Stall | The fault injector wiped two of three disks within 140 ms, and the nodes rightly waited for an operator. By reading, it took the first node as caught up: that was demoted and still down, and its empty disk had no layout that lists its replicas. | Open in the simulation. `hasNodeCaughtUp` should require a running process, which changes the faults of the fixed seeds. |
+| 10089934 | Stall | The fault injector wiped two of three disks within 140 ms, and the nodes rightly waited for an operator. By reading, it took the first node as caught up: that was demoted and still down, and its empty disk had no layout that lists its replicas. | [Traced and fixed later](bugs/unexplained-failures.md). |
 
 On the builds between the fixes above and the final run, 24,000 seeds from 5,300,000 passed. After those fixes, all 34 mutations of the simulation were caught within the first 400 seeds.
 

@@ -54,7 +54,7 @@ partner's vote, and lost its disk before the partner had any entry. It then took
 other voter in the same term. It now adopts the partner's term too. The model had neither a leader that steps down nor an assertion of one leader for each
 term; with both, it finds this.
 
-The model has three nodes and atomic messages. Two rules rest on argument alone: a restarted replica adopts the pending term, and the barrier before
+The model has three nodes and atomic messages. Two rules have only an argument and [a test each](bugs/unexplained-failures.md#rules-that-rested-on-argument): a restarted replica adopts the pending term, and the barrier before
 a takeover stops a process that a second one has replaced.
 
 ## Tests
