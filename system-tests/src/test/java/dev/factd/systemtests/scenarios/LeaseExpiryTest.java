@@ -26,11 +26,26 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A worker that is paused for 30 s past its 10 s lease commits nothing (P3). */
 class LeaseExpiryTest extends SharedClusterTestBase {
   private static final Duration PAUSE = Duration.ofSeconds(30);
+
+  private Worker idleWorker;
+
+  /** A node whose only worker answers no lease counts as unreachable, and hands over its shards. */
+  @BeforeAll
+  void startIdleWorker() {
+    idleWorker = cluster.buildWorker().register("unused", copyEvidence("unused/rate")).start();
+  }
+
+  @AfterAll
+  void stopIdleWorker() {
+    idleWorker.close();
+  }
 
   @ConcurrentTest
   void rejectsEveryRequestOfExpiredLeaseAndKeepsNewerLease() throws Exception {
