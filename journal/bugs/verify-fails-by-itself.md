@@ -20,4 +20,4 @@ A resumed node could likewise have caused a false `P6_REJOIN`.
 Seed 2 took 73 s to start and load, and its first node fault came 58 s later. The run was stopped after 160 s, before any timeout, with over 50 runnable threads.
 The nodes had used 217 s of CPU time, 58 s of it to compile. Their compiler threads had waited 1,526 s for a core, and their shard threads 872 s. So the run lacks CPU time.
 
-`-XX:TieredStopAtLevel=1` about halves a run's CPU time, by the note in `release_check.py`. Selecting it when the cores are no more than the nodes is the obvious fix, but it has not been run, so it is not in the code.
+`-XX:TieredStopAtLevel=1` about halves a run's CPU time, by the note in `release_check.py`. Selecting it when the cores are no more than the nodes halved the start of the nodes, from 28 to 14 s. That run was stopped after 39 s with over 24 runnable threads, so it is not shown to suffice, and is not in the code.
