@@ -6,15 +6,16 @@
 
 **Cause.** A sink without a state adopted the existing subscription, so its ids stayed those in A's state, while B's instance acknowledged the notices.
 
-**Fix.** A sink that copies the current state creates the subscription anew, also at its first start. A then finds other ids, and copies the state again.
+**Fix.** Every copy of the current state runs on a subscription that it has created. A then finds other ids, and copies the state again.
+The first fix did so only for a new topic, and a second tester showed that B then missed the next failover.
 
 **Still open.** With `--changes-only` the sink adopts the subscription, since no copy would replace its notices. A Kafka cluster that loses committed transactions, as after a restore, goes unnoticed too.
 Storing the subscription's cursor in the state does not detect either: a node also advances it over notices of other prefixes, without a consumer.
 The shards would have to log the last notice that a consumer acknowledged, which changes the format of snapshots and splits. It was not built.
 
-**Cost.** At the first start, the copy replaces the notices of a subscription that was created beforehand.
+**Cost.** A copy replaces the notices that were waiting, also those of a subscription that was created beforehand.
 
-**Tests.** `KafkaSynchronizationTest.topicGetsTheChangesThatAnotherTopicHasConsumed`, and an expected failure beside it. Three tests had created the subscription beforehand, and now get the same state in another way.
+**Tests.** `KafkaSynchronizationTest.topicGetsTheChangesThatAnotherTopicHasConsumed`, and an expected failure beside it. Four tests had created the subscription beforehand. They, and `versionsFromDuringTheScanFollowInOrder`, now pause the sink in its scan, or use `--changes-only`.
 
 # The sink retried for ever with a wrong truststore or login setting
 

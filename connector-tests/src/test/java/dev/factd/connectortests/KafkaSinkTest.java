@@ -136,13 +136,6 @@ class KafkaSinkTest {
   @Test
   void scanLeavesUnacknowledgedVersionsToTheirNotices() throws Exception {
     List<String> keys = defineFacts(20);
-    // A sink without a state would delete the subscription with its notices.
-    client.put(topic, copyFromUtf8("0"));
-    try (var _ = new Connector(createArguments());
-        TopicReader reader = new TopicReader(broker, topic)) {
-      reader.waitForValues(createValues(keys, "0"));
-    }
-    client.unsubscribe("kafka/" + topic);
     client.subscribe(
         SubscribeRequest.newBuilder()
             .setName("kafka/" + topic)
@@ -156,16 +149,6 @@ class KafkaSinkTest {
     assertThat(scanCommits())
         .hasSize(20)
         .allMatch(fact -> fact.getHasPendingNotice() && !fact.hasCommit());
-
-    Map<String, String> valueSequences = new HashMap<>();
-    try (var _ = new Connector(createArguments());
-        TopicReader reader = new TopicReader(broker, topic)) {
-      reader.setListener(
-          record -> valueSequences.merge(record.key(), record.value(), String::concat));
-      client.put(topic, copyFromUtf8("4"));
-      reader.waitForValues(createValues(keys, "4"));
-    }
-    assertThat(valueSequences).isEqualTo(createValues(keys, "01234"));
   }
 
   @Test

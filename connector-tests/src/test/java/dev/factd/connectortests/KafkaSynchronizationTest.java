@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -101,7 +102,7 @@ class KafkaSynchronizationTest {
                   .isEqualTo(FactStatus.FACT_STATUS_VALID));
     }
 
-    /** {@code requestId} becomes the subscription's id. 0 lets the node select one. */
+    /** {@code requestId} becomes the subscription's id. */
     void subscribe(String topic, long requestId) {
       client.subscribe(
           SubscribeRequest.newBuilder()
@@ -168,6 +169,18 @@ class KafkaSynchronizationTest {
   @Test
   void topicGetsTheChangesThatAnotherTopicHasConsumed() throws Exception {
     assertThat(readValueAfterFailback()).isEqualTo("new");
+
+    try (TopicReader reader = new TopicReader(broker, topic);
+        TopicReader otherReader = new TopicReader(broker, topic + "-other")) {
+      try (var _ = new Connector(createArguments(shared))) {
+        consumeNewValue(reader, "newest");
+      }
+      try (var _ = new Connector(createOtherArguments())) {
+        waitForKey(otherReader, "/fourth");
+        waitForKey(otherReader, "/fifth");
+        assertThat(otherReader.getValues()).containsEntry(topic + "/0", "newest");
+      }
+    }
   }
 
   @Test
@@ -189,17 +202,9 @@ class KafkaSynchronizationTest {
         // A notice follows the end of the synchronization.
         waitForKey(reader, "/first");
       }
-      List<String> arguments = createArguments(shared, otherOptions);
-      arguments.set(arguments.indexOf("--topic=" + topic), "--topic=" + topic + "-other");
-      arguments.add("--subscription=kafka/" + topic);
-      try (var _ = new Connector(arguments)) {
-        shared.commitFacts(topic, 1, "new");
-        waitUntilAsserted(
-            () -> {
-              otherReader.readAvailableRecords();
-              assertThat(otherReader.getValues()).containsEntry(topic + "/0", "new");
-              assertThat(countUnacknowledgedCommits()).isZero();
-            });
+      try (var _ = new Connector(createOtherArguments(otherOptions))) {
+        consumeNewValue(otherReader, "new");
+        waitForKey(otherReader, "/other");
       }
       try (var _ = new Connector(createArguments(shared))) {
         waitForKey(reader, "/second");
@@ -207,6 +212,23 @@ class KafkaSynchronizationTest {
         return reader.getValues().get(topic + "/0");
       }
     }
+  }
+
+  private List<String> createOtherArguments(String... options) {
+    List<String> arguments = createArguments(shared, options);
+    arguments.set(arguments.indexOf("--topic=" + topic), "--topic=" + topic + "-other");
+    arguments.add("--subscription=kafka/" + topic);
+    return arguments;
+  }
+
+  private void consumeNewValue(TopicReader reader, String value) {
+    shared.commitFacts(topic, 1, value);
+    waitUntilAsserted(
+        () -> {
+          reader.readAvailableRecords();
+          assertThat(reader.getValues()).containsEntry(topic + "/0", value);
+          assertThat(countUnacknowledgedCommits()).isZero();
+        });
   }
 
   private long countUnacknowledgedCommits() {
@@ -283,7 +305,6 @@ class KafkaSynchronizationTest {
   @Test
   void recordIsUnchangedOnlyIfTheTopicHasItsValue() throws Exception {
     String scannedKey = topic + "/0";
-    String pendingKey = topic + "/1";
     Map<String, List<String>> changesByKey = new HashMap<>();
     try (TopicReader reader = new TopicReader(broker, topic)) {
       reader.setListener(
@@ -297,8 +318,6 @@ class KafkaSynchronizationTest {
       shared.client.unsubscribe("kafka/" + topic);
       Map<String, String> values = shared.commitFacts(topic, 2, "110");
       shared.recomputeFact(scannedKey);
-      shared.subscribe(topic, 0);
-      shared.recomputeFact(pendingKey);
 
       try (var _ = new Connector(createArguments(shared))) {
         reader.waitForValues(values);
@@ -313,6 +332,40 @@ class KafkaSynchronizationTest {
 
     assertThat(changesByKey.values())
         .containsOnly(List.of("88 changed", "110 changed", "110 unchanged"));
+  }
+
+  @Test
+  void versionsFromDuringTheScanFollowInOrder() throws Exception {
+    // The scan takes several transactions.
+    Map<String, String> values = shared.commitFacts(topic + "/constant", 1500, " ".repeat(50_000));
+    Set<String> keys = shared.commitFacts(topic, 20, "0").keySet();
+    createTopic(Map.of());
+    Map<String, String> changesByKey = new HashMap<>();
+
+    try (TopicReader reader = new TopicReader(broker, topic);
+        JavaProcess sink = startSinkProcess()) {
+      reader.setListener(
+          record -> {
+            if (keys.contains(record.key())) {
+              String change = record.value() + " " + getHeader(record, "factd.change") + ",";
+              changesByKey.merge(record.key(), change, String::concat);
+            }
+          });
+      waitUntilAsserted(() -> assertThat(getLogFile()).content().contains("Copying"));
+      sink.pause();
+      keys.forEach(shared::recomputeFact);
+      shared.commitFacts(topic, 20, "1");
+      shared.commitFacts(topic, 20, "2");
+      sink.resume();
+      values.putAll(shared.commitFacts(topic, 20, "3"));
+      reader.waitForValues(values);
+    }
+
+    // A key has two records of the value 0 if it was scanned before the pause.
+    assertThat(changesByKey.values())
+        .hasSameSizeAs(keys)
+        .allMatch(
+            text -> text.matches("0 changed,(0 (un)?changed,)?1 changed,2 changed,3 changed,"));
   }
 
   @Test
@@ -338,23 +391,16 @@ class KafkaSynchronizationTest {
   void versionsAscendIfTheSubscriptionIsDeletedDuringTheScan() throws Exception {
     // The scan takes several transactions, and the notices fill the sink's queue.
     String padding = " ".repeat(50_000);
+    Map<String, String> values = shared.commitFacts(topic + "/constant", 1500, padding);
     createTopic(Map.of());
-    Map<String, String> values = shared.commitFacts(topic + "/first", 1, "1");
-    // A sink without a state would delete the subscription with its notices.
-    try (var _ = new Connector(createArguments(shared))) {
-      waitForTopic(values);
-    }
-    shared.client.unsubscribe("kafka/" + topic);
-    values.putAll(shared.commitFacts(topic + "/constant", 1500, padding));
-    shared.subscribe(topic, 0);
-    shared.commitFacts(topic, 100, "1" + padding);
-    values.putAll(shared.commitFacts(topic, 100, "2" + padding));
 
     try (TopicReader reader = new TopicReader(broker, topic);
         JavaProcess sink = startSinkProcess()) {
       reader.allowRepetition();
       waitUntilAsserted(() -> assertThat(getLogFile()).content().contains("Copying"));
       sink.pause();
+      shared.commitFacts(topic, 100, "1" + padding);
+      values.putAll(shared.commitFacts(topic, 100, "2" + padding));
       shared.client.unsubscribe("kafka/" + topic);
       sink.resume();
 

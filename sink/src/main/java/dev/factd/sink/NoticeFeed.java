@@ -29,18 +29,8 @@ final class NoticeFeed implements AutoCloseable {
   private final FactdClient client;
   private CompletableFuture<Topology> topologyCall;
 
-  NoticeFeed(FactdClient client, SinkOptions options) {
-    ensureSubscription(client, options);
-    this.client = client;
-    Topology topology = client.getTopology();
-    topologyCall = CompletableFuture.completedFuture(topology);
-    foundingShardCount = ShardMap.of(topology).foundingCount();
-    consumer = client.consumeExclusively(options.subscription(), batches::addBatch);
-    termination = consumer.getTermination();
-  }
-
   /** Creates the subscription if it is missing, or if a recovery has interrupted it. */
-  static void ensureSubscription(FactdClient client, SinkOptions options) {
+  NoticeFeed(FactdClient client, SinkOptions options) {
     SubscribeRequest request =
         SubscribeRequest.newBuilder()
             .setName(options.subscription())
@@ -56,6 +46,12 @@ final class NoticeFeed implements AutoCloseable {
       client.unsubscribe(options.subscription());
       client.subscribe(request);
     }
+    this.client = client;
+    Topology topology = client.getTopology();
+    topologyCall = CompletableFuture.completedFuture(topology);
+    foundingShardCount = ShardMap.of(topology).foundingCount();
+    consumer = client.consumeExclusively(options.subscription(), batches::addBatch);
+    termination = consumer.getTermination();
   }
 
   /** Whether each founding shard has named its id. A child shard has that of its parent. */

@@ -56,29 +56,55 @@ final class SinkTerm implements AutoCloseable {
     }
     FactRecords records = new FactRecords(options.topic(), identity.partitionCount());
     try (NoticeFeed feed = new NoticeFeed(client, options)) {
-      health.setFeed(feed);
-      while (!feed.hasAllSubscriptionIds()) {
-        if (!election.isLeader()) {
-          return;
-        }
-        health.checkIfDue();
-        Thread.sleep(POLL_TIMEOUT);
-      }
-      Collection<Long> subscriptionIds = feed.getSubscriptionIds();
-      if (!identity.equals(state.getIdentity()) || !state.isSynchronizedWith(subscriptionIds)) {
-        synchronizeTopic(
-            identity, subscriptionIds, new Synchronizer(options, writer, records, health), scanner);
-        // If the subscription was deleted during the scan, the feed's notices are older than the
-        // scanned commits. The next term's feed then has other ids.
+      if (!waitForSubscriptionIds(feed, election, health)) {
         return;
       }
-      LOGGER.info(
-          "Publishing subscription {} to topic {}", options.subscription(), options.topic());
-      while (election.isLeader() && state.isSynchronizedWith(feed.getSubscriptionIds())) {
-        health.checkIfDue();
-        publishTransaction(feed, records);
+      if (identity.equals(state.getIdentity())
+          && state.isSynchronizedWith(feed.getSubscriptionIds())) {
+        LOGGER.info(
+            "Publishing subscription {} to topic {}", options.subscription(), options.topic());
+        while (election.isLeader() && state.isSynchronizedWith(feed.getSubscriptionIds())) {
+          health.checkIfDue();
+          publishTransaction(feed, records);
+        }
+        return;
+      }
+      if (!options.isFromCurrentState() && !state.hasRecords()) {
+        state.startSynchronization(identity);
+        state.finishSynchronization(feed.getSubscriptionIds(), 0);
+        writer.commitTransaction();
+        return;
       }
     }
+    // The durable cursor may be behind what was published or acknowledged. The topic would then get
+    // older versions again, or lack the facts that the scan leaves to their notices. New ids also
+    // tell any other topic that has used the subscription that it misses notices.
+    client.unsubscribe(options.subscription());
+    // If the subscription is deleted during the scan, this feed's notices are older than the
+    // scanned commits. So the next term publishes them, if its feed has the same ids.
+    try (NoticeFeed feed = new NoticeFeed(client, options)) {
+      if (waitForSubscriptionIds(feed, election, health)) {
+        synchronizeTopic(
+            identity,
+            feed.getSubscriptionIds(),
+            new Synchronizer(options, writer, records, health),
+            scanner);
+      }
+    }
+  }
+
+  /** Returns false if this instance has lost the election meanwhile. */
+  private static boolean waitForSubscriptionIds(
+      NoticeFeed feed, LeaderElection election, HealthCheck health) throws InterruptedException {
+    health.setFeed(feed);
+    while (!feed.hasAllSubscriptionIds()) {
+      if (!election.isLeader()) {
+        return false;
+      }
+      health.checkIfDue();
+      Thread.sleep(POLL_TIMEOUT);
+    }
+    return true;
   }
 
   private TopicScanner createScanner(String topic, int partitionCount, HealthCheck health) {
@@ -138,20 +164,6 @@ final class SinkTerm implements AutoCloseable {
         && (state.hasRecords() || scanner.isTopicEmpty())) {
       topics.configureFactTopic();
     }
-    if (needsCurrentState()) {
-      // The durable cursor may be behind what was published or acknowledged. The topic would then
-      // get older versions again, or lack the facts that the scan leaves to their notices. The new
-      // ids also tell a topic that used the subscription before that it has missed notices.
-      if (!state.hasRecords()) {
-        // This fails if the name belongs to a subscription with other options.
-        NoticeFeed.ensureSubscription(client, options);
-      }
-      client.unsubscribe(options.subscription());
-    }
-  }
-
-  private boolean needsCurrentState() {
-    return options.isFromCurrentState() || state.hasRecords();
   }
 
   private void synchronizeTopic(
@@ -160,14 +172,11 @@ final class SinkTerm implements AutoCloseable {
       Synchronizer synchronizer,
       TopicScanner scanner)
       throws InterruptedException {
-    long baselineRevision = 0;
     state.startSynchronization(identity);
-    if (needsCurrentState()) {
-      LOGGER.info("Copying the current state to topic {}", options.topic());
-      synchronizer.publishFacts(client);
-      baselineRevision = client.getAll(List.of()).getRevision();
-      synchronizer.deleteOtherKeys(scanner);
-    }
+    LOGGER.info("Copying the current state to topic {}", options.topic());
+    synchronizer.publishFacts(client);
+    long baselineRevision = client.getAll(List.of()).getRevision();
+    synchronizer.deleteOtherKeys(scanner);
     state.finishSynchronization(subscriptionIds, baselineRevision);
     writer.commitTransaction();
   }
