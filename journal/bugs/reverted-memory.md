@@ -23,7 +23,10 @@ handshake precedes any new message. A process that gets a report above its own c
 | With it, twice | `new` on all |
 | With it, and no history after the snapshot | Nothing is detected, and no node stops. |
 
-**Cost.** An atomic increment for each received frame, 13 bytes at most every 10 ms on each connection, and 24 bytes in a hello. The CPU time was not measured.
+**A regression.** An independent tester (a model) stopped a whole cluster with the first version. A replacement node on the old node's address answered 1 s late, and so got reports that were meant for the old node.
+It returned them as its own, and every member discarded its replicas. A report now names its process and the counted node, and is compared with that count only.
+
+**Cost.** An atomic increment for each received frame, 33 bytes at most every 10 ms on each connection, and 28 bytes in a hello. The CPU time was not measured.
 The reports are in a heartbeat's payload and at the end of the hello, from feature level 1 on. Nothing is detected before `upgrade finalize`.
 If all machines are reverted to snapshots of different instants, all but the newest may set their replicas aside, and the cluster then needs `--force-members`.
 

@@ -9,7 +9,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
-import java.util.UUID;
 
 /** The first frame in each direction of a connection. Later versions may only append fields. */
 @SuppressWarnings("EnumOrdinal") // The order of the lanes is part of the wire format.
@@ -76,9 +75,7 @@ record Hello(
     output.writeUTF(advertisedAddress);
     output.writeByte(threadIndex);
     if (!receiverReport.equals(RevertDetector.Report.NONE)) {
-      output.writeLong(receiverReport.processId().getMostSignificantBits());
-      output.writeLong(receiverReport.processId().getLeastSignificantBits());
-      output.writeLong(receiverReport.frameCount());
+      output.write(receiverReport.encode());
     }
     return bytes.toByteArray();
   }
@@ -119,13 +116,7 @@ record Hello(
         Lane.values()[laneIndex],
         advertisedAddress,
         threadIndex,
-        readReport(input));
-  }
-
-  /** A hello without a report ends here, so one with a later field must have the report too. */
-  private static RevertDetector.Report readReport(DataInputStream input) throws IOException {
-    return input.available() < 3 * Long.BYTES
-        ? RevertDetector.Report.NONE
-        : new RevertDetector.Report(new UUID(input.readLong(), input.readLong()), input.readLong());
+        // A hello without a report ends here, so one with a later field must have the report too.
+        RevertDetector.Report.decode(input.readAllBytes()));
   }
 }

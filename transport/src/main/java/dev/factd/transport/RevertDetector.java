@@ -18,9 +18,36 @@ import java.util.function.IntConsumer;
  * grow again before such a hello.
  */
 final class RevertDetector {
-  /** The process {@code processId} had received {@code frameCount} frames from one peer. */
-  record Report(UUID processId, long frameCount) {
-    static final Report NONE = new Report(new UUID(0, 0), 0);
+  /**
+   * The process {@code processId} had received {@code frameCount} frames from node {@code peerId}.
+   * Its counts only grow, so no report can accuse it falsely, whichever node returns it.
+   */
+  record Report(UUID processId, int peerId, long frameCount) {
+    static final Report NONE = new Report(new UUID(0, 0), 0, 0);
+    private static final int BYTES = 3 * Long.BYTES + Integer.BYTES;
+
+    byte[] encode() {
+      return ByteBuffer.allocate(BYTES)
+          .putLong(processId.getMostSignificantBits())
+          .putLong(processId.getLeastSignificantBits())
+          .putInt(peerId)
+          .putLong(frameCount)
+          .array();
+    }
+
+    /** Returns {@link #NONE} if {@code bytes} is too short. */
+    static Report decode(byte[] bytes) {
+      ByteBuffer input = ByteBuffer.wrap(bytes);
+      return bytes.length < BYTES
+          ? NONE
+          : new Report(new UUID(input.getLong(), input.getLong()), input.getInt(), input.getLong());
+    }
+
+    private boolean supersedes(Report other) {
+      return processId.equals(other.processId)
+          && peerId == other.peerId
+          && frameCount > other.frameCount;
+    }
   }
 
   private final UUID processId;
@@ -51,21 +78,16 @@ final class RevertDetector {
     if (!isReporting) {
       return new Frame(Frame.HEARTBEAT_CHANNEL, new byte[0]);
     }
-    byte[] payload = ByteBuffer.allocate(Long.BYTES).putLong(getFrameCount(peerId).get()).array();
-    return new Frame(Frame.HEARTBEAT_CHANNEL, payload);
+    Report report = new Report(processId, peerId, getFrameCount(peerId).get());
+    return new Frame(Frame.HEARTBEAT_CHANNEL, report.encode());
   }
 
   /** Records the report in {@code heartbeat}, if it has one. */
   void recordHeartbeat(Hello sender, Frame heartbeat) {
-    if (heartbeat.payload().length >= Long.BYTES) {
+    Report report = Report.decode(heartbeat.payload());
+    if (!report.equals(Report.NONE)) {
       reportsByPeer.merge(
-          sender.senderId(),
-          new Report(
-              sender.getIncarnation().processId(), ByteBuffer.wrap(heartbeat.payload()).getLong()),
-          (known, next) ->
-              known.processId.equals(next.processId) && known.frameCount > next.frameCount
-                  ? known
-                  : next);
+          sender.senderId(), report, (known, next) -> known.supersedes(next) ? known : next);
     }
   }
 
@@ -78,7 +100,7 @@ final class RevertDetector {
   void verifyHello(Hello hello) throws ProtocolException {
     Report report = hello.receiverReport();
     if (report.processId.equals(processId)
-        && report.frameCount > getFrameCount(hello.senderId()).get()
+        && report.frameCount > getFrameCount(report.peerId).get()
         && isReverted.compareAndSet(false, true)) {
       revertHandler.accept(hello.senderId());
     }

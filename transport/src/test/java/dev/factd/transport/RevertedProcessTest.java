@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.factd.testsupport.OpenBugException;
+import dev.factd.transport.incarnation.Announcement;
 import dev.factd.transport.incarnation.Incarnation;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -139,6 +140,41 @@ final class RevertedProcessTest {
     reverted.connectTo(PEER_ID);
 
     assertThat(isDetectedBeforeAMessage(reverted, peer)).isFalse();
+  }
+
+  /** A node at another's former address can get a report that was meant for the other. */
+  @Test
+  void reportThatReachesAnotherNodeIsNoRevert() throws IOException {
+    int formerId = 2;
+    Incarnation incarnation = new Incarnation(1, new UUID(0, 1));
+    List<Integer> revealingPeerIds = new ArrayList<>();
+    RevertDetector process = new RevertDetector(incarnation.processId(), revealingPeerIds::add);
+    RevertDetector replacement = new RevertDetector(new UUID(PEER_ID, 1), revealingPeerIds::add);
+    process.enableReports();
+    process.countFrame(formerId);
+
+    replacement.recordHeartbeat(
+        createHello(0, incarnation, RevertDetector.Report.NONE), process.createHeartbeat(formerId));
+    process.verifyHello(createHello(PEER_ID, incarnation, replacement.getReport(0)));
+
+    assertThat(replacement.getReport(0).frameCount()).isOne();
+    assertThat(revealingPeerIds).isEmpty();
+  }
+
+  private static Hello createHello(
+      int senderId, Incarnation incarnation, RevertDetector.Report report) throws IOException {
+    Announcement announcement = new Announcement(incarnation, Map.of(), Set.of());
+    return Hello.decode(
+        new Hello(
+                "test",
+                0,
+                senderId,
+                announcement,
+                Lane.CONTROL,
+                "localhost:1",
+                Hello.NO_THREAD,
+                report)
+            .encode());
   }
 
   @Test
