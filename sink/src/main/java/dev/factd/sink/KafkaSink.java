@@ -50,6 +50,7 @@ public final class KafkaSink {
   private final FactdClient client;
   private final SinkOptions options;
   private final KafkaClients clients;
+  private final TransactionLimit transactionLimit = new TransactionLimit();
 
   public KafkaSink(FactdClient client, SinkOptions options) {
     this.client = client;
@@ -92,7 +93,7 @@ public final class KafkaSink {
         while (!election.isLeader()) {
           Thread.sleep(ELECTION_POLL_INTERVAL);
         }
-        try (SinkTerm term = new SinkTerm(client, options, clients, topics)) {
+        try (SinkTerm term = new SinkTerm(client, options, clients, topics, transactionLimit)) {
           term.publishNotices(election);
         }
       }

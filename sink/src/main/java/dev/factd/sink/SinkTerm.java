@@ -28,12 +28,17 @@ final class SinkTerm implements AutoCloseable {
   private final SinkState state = new SinkState();
   private final TopicWriter writer;
 
-  SinkTerm(FactdClient client, SinkOptions options, KafkaClients clients, SinkTopics topics) {
+  SinkTerm(
+      FactdClient client,
+      SinkOptions options,
+      KafkaClients clients,
+      SinkTopics topics,
+      TransactionLimit limit) {
     this.topics = topics;
     this.client = client;
     this.options = options;
     this.clients = clients;
-    this.writer = new TopicWriter(clients.createProducer(), options.getStateTopic(), state);
+    this.writer = new TopicWriter(clients.createProducer(), options.getStateTopic(), state, limit);
   }
 
   void publishNotices(LeaderElection election) throws InterruptedException {

@@ -1,5 +1,6 @@
 package dev.factd.sink;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MoreCollectors;
 import dev.factd.protocol.Notice;
@@ -24,9 +25,6 @@ import org.apache.kafka.common.TopicPartition;
  * only the state topic shows whether the transaction was committed.
  */
 final class TopicWriter implements AutoCloseable {
-  /** A transaction should end long before Kafka's timeout, and before factd's window is full. */
-  private static final int MAX_TRANSACTION_BYTES = 16 << 20;
-
   // Estimates of a record without its value and inputs, and of one input.
   private static final int RECORD_OVERHEAD_BYTES = 100;
   private static final int INPUT_BYTES = 50;
@@ -38,12 +36,18 @@ final class TopicWriter implements AutoCloseable {
   private final Metric closedConnectionCount;
   private final String stateTopic;
   private final SinkState state;
+  private final TransactionLimit limit;
   // Encoding and compression take most of the time, so each partition has a thread for them.
   private final Map<Integer, List<Supplier<ProducerRecord<byte[], byte[]>>>> recordsByPartition =
       new HashMap<>();
   private long transactionBytes;
 
-  TopicWriter(Producer<byte[], byte[]> producer, String stateTopic, SinkState state) {
+  TopicWriter(
+      Producer<byte[], byte[]> producer,
+      String stateTopic,
+      SinkState state,
+      TransactionLimit limit) {
+    this.limit = limit;
     this.producer = producer;
     this.closedConnectionCount =
         producer.metrics().values().stream()
@@ -69,7 +73,7 @@ final class TopicWriter implements AutoCloseable {
   }
 
   boolean isTransactionFull() {
-    return transactionBytes >= MAX_TRANSACTION_BYTES;
+    return limit.isReached(transactionBytes);
   }
 
   boolean hasRecords() {
@@ -78,6 +82,18 @@ final class TopicWriter implements AutoCloseable {
 
   /** Commits the records and the state atomically. */
   void commitTransaction() {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    try {
+      sendRecords();
+      endTransaction(producer::commitTransaction);
+    } finally {
+      limit.recordCommit(transactionBytes, stopwatch.elapsed());
+    }
+    recordsByPartition.clear();
+    transactionBytes = 0;
+  }
+
+  private void sendRecords() {
     producer.beginTransaction();
     SinkState.Encoded encoded = state.takeRecord();
     sendRecord(
@@ -86,9 +102,6 @@ final class TopicWriter implements AutoCloseable {
             List.copyOf(recordsByPartition.values()).spliterator(),
             transactionBytes >= MIN_PARALLEL_BYTES)
         .forEach(records -> records.forEach(record -> sendRecord(record.get())));
-    endTransaction(producer::commitTransaction);
-    recordsByPartition.clear();
-    transactionBytes = 0;
   }
 
   /** Appends an aborted record, whose empty key no fact has, to each of {@code partitions}. */

@@ -58,7 +58,7 @@ class TopicWriterTest {
     producer.setMockMetrics(CLOSE_COUNT, producer);
     SinkState state = new SinkState();
     state.startSynchronization(new SinkState.Identity("id", 1, "subscription", "", 1));
-    writer = new TopicWriter(producer, "state", state);
+    writer = new TopicWriter(producer, "state", state, new TransactionLimit());
     writer.fenceEarlierInstances();
   }
 
