@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.factd</groupId>
   <artifactId>factd-parent</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>A replicated runtime that stores derived facts and repairs them when they go stale.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.factd</groupId>
     <artifactId>factd-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>factd-experiments</artifactId>
   <description>Designs that were compared with the product's. No release contains them.</description>

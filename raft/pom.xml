@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.factd</groupId>
     <artifactId>factd-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>factd-raft</artifactId>
   <description>Runs the Raft core on files and sockets.</description>

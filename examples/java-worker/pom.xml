@@ -15,7 +15,7 @@
     <dependency>
       <groupId>dev.factd</groupId>
       <artifactId>factd-worker</artifactId>
-      <version>0.6.0</version>
+      <version>0.7.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
