@@ -12,5 +12,6 @@
 The next term has a new epoch, which the late request lacks.
 
 **Cost.** Any connection that closes in that round trip restarts the instance, on every version of Kafka. That takes about 2 s, and an interrupted synchronization starts again.
+A first version flushed the producer before that round trip, which made an outage beside a cut-off broker 60 s longer. The sink now waits for its sends for at most 60 s, which adds `linger.ms` (5 ms) to a transaction.
 
 **Tests.** `TopicWriterTest`, with a mock producer.

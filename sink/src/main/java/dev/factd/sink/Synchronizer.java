@@ -75,7 +75,9 @@ final class Synchronizer {
       if (page.getNextCursor() != 0) {
         waitingRequests.add(call.request().toBuilder().setCursor(page.getNextCursor()).build());
       }
-      page.getFactsList().forEach(this::publishFact);
+      for (ScannedFact fact : page.getFactsList()) {
+        publishFact(fact);
+      }
     }
     writer.commitTransaction();
   }
@@ -135,7 +137,7 @@ final class Synchronizer {
     }
   }
 
-  private void publishFact(ScannedFact fact) {
+  private void publishFact(ScannedFact fact) throws InterruptedException {
     byte[] key = fact.getDefinition().getKeyBytes().toByteArray();
     if (fact.hasCommit() || fact.getHasPendingNotice()) {
       liveKeyHashes.add(hashKey(key));
@@ -146,7 +148,7 @@ final class Synchronizer {
     }
   }
 
-  private void commitIfFull() {
+  private void commitIfFull() throws InterruptedException {
     if (writer.isTransactionFull()) {
       writer.commitTransaction();
     }

@@ -1,7 +1,6 @@
 package dev.factd.sink;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Maps;
 import com.google.common.collect.MoreCollectors;
 import dev.factd.protocol.Notice;
 import java.time.Duration;
@@ -11,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.producer.Producer;
@@ -25,6 +26,9 @@ import org.apache.kafka.common.TopicPartition;
  * only the state topic shows whether the transaction was committed.
  */
 final class TopicWriter implements AutoCloseable {
+  /** Kafka's default transaction.timeout.ms. */
+  private static final Duration SEND_TIMEOUT = Duration.ofSeconds(60);
+
   // Estimates of a record without its value and inputs, and of one input.
   private static final int RECORD_OVERHEAD_BYTES = 100;
   private static final int INPUT_BYTES = 50;
@@ -81,10 +85,10 @@ final class TopicWriter implements AutoCloseable {
   }
 
   /** Commits the records and the state atomically. */
-  void commitTransaction() {
+  void commitTransaction() throws InterruptedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     try {
-      sendRecords();
+      waitForSends(sendRecords());
       endTransaction(producer::commitTransaction);
     } finally {
       limit.recordCommit(transactionBytes, stopwatch.elapsed());
@@ -93,47 +97,71 @@ final class TopicWriter implements AutoCloseable {
     transactionBytes = 0;
   }
 
-  private void sendRecords() {
+  /** Returns the last send of each partition. The commit throws the error of any other. */
+  private List<Future<RecordMetadata>> sendRecords() {
     producer.beginTransaction();
     SinkState.Encoded encoded = state.takeRecord();
-    sendRecord(
-        new ProducerRecord<>(stateTopic, 0, encoded.key(), encoded.value(), encoded.headers()));
-    StreamSupport.stream(
-            List.copyOf(recordsByPartition.values()).spliterator(),
-            transactionBytes >= MIN_PARALLEL_BYTES)
-        .forEach(records -> records.forEach(record -> sendRecord(record.get())));
+    List<Future<RecordMetadata>> lastSends = new ArrayList<>();
+    lastSends.add(
+        producer.send(
+            new ProducerRecord<>(
+                stateTopic, 0, encoded.key(), encoded.value(), encoded.headers())));
+    lastSends.addAll(
+        StreamSupport.stream(
+                List.copyOf(recordsByPartition.values()).spliterator(),
+                transactionBytes >= MIN_PARALLEL_BYTES)
+            .map(
+                records ->
+                    records.stream().map(record -> producer.send(record.get())).toList().getLast())
+            .toList());
+    return lastSends;
+  }
+
+  /** Unlike the producer's flush, it ends when Kafka would abort the transaction. */
+  private static List<RecordMetadata> waitForSends(List<Future<RecordMetadata>> sends)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + SEND_TIMEOUT.toNanos();
+    List<RecordMetadata> results = new ArrayList<>();
+    try {
+      for (Future<RecordMetadata> send : sends) {
+        results.add(send.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+      }
+    } catch (ExecutionException e) {
+      throw new KafkaException(e.getCause());
+    } catch (TimeoutException _) {
+      throw new RestartException(
+          "Kafka has not stored the records within " + SEND_TIMEOUT.toSeconds() + " s");
+    }
+    return results;
   }
 
   /** Appends an aborted record, whose empty key no fact has, to each of {@code partitions}. */
   Map<TopicPartition, Long> writeProbes(List<TopicPartition> partitions)
       throws InterruptedException {
     producer.beginTransaction();
-    Map<TopicPartition, Future<RecordMetadata>> results =
-        Maps.toMap(
-            partitions,
-            partition ->
-                producer.send(
-                    new ProducerRecord<>(
-                        partition.topic(), partition.partition(), new byte[0], null)));
-    producer.flush();
-    Map<TopicPartition, Long> offsets = new HashMap<>();
-    try {
-      for (var result : results.entrySet()) {
-        offsets.put(result.getKey(), result.getValue().get().offset());
-      }
-    } catch (ExecutionException e) {
-      throw new KafkaException(e.getCause());
-    }
+    List<RecordMetadata> results =
+        waitForSends(
+            partitions.stream()
+                .map(
+                    partition ->
+                        producer.send(
+                            new ProducerRecord<byte[], byte[]>(
+                                partition.topic(), partition.partition(), new byte[0], null)))
+                .toList());
     endTransaction(producer::abortTransaction);
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    for (int index = 0; index < partitions.size(); index++) {
+      offsets.put(partitions.get(index), results.get(index).offset());
+    }
     return offsets;
   }
 
   /**
    * Below Kafka's transaction.version 2, a request that is delayed on a closed connection can end a
-   * later transaction halfway. Only the new epoch of the next term excludes that.
+   * later transaction halfway. Only the new epoch of the next term excludes that. Wait for the
+   * sends first, so that few other closures count.
    */
   private void endTransaction(Runnable commitOrAbort) {
-    producer.flush();
     Object previousCount = closedConnectionCount.metricValue();
     commitOrAbort.run();
     if (!closedConnectionCount.metricValue().equals(previousCount)) {
@@ -144,11 +172,6 @@ final class TopicWriter implements AutoCloseable {
   private void addRecord(int partition, Supplier<ProducerRecord<byte[], byte[]>> record) {
     recordsByPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(record);
     transactionBytes += RECORD_OVERHEAD_BYTES;
-  }
-
-  private void sendRecord(ProducerRecord<byte[], byte[]> record) {
-    // The commit throws the error of a failed send.
-    var _ = producer.send(record);
   }
 
   /** The next instance aborts an open transaction. */

@@ -78,7 +78,7 @@ class TopicWriterTest {
   }
 
   @Test
-  void connectionThatClosesBetweenTransactionsIsHarmless() {
+  void connectionThatClosesBetweenTransactionsIsHarmless() throws InterruptedException {
     writer.commitTransaction();
     producer.closeCount++;
     writer.commitTransaction();
