@@ -10,4 +10,4 @@
 
 **Cost.** While a subscriber is away, such lookups take their whole wait, as they do without a worker.
 
-**Test.** `OutboxTest.quotaStopsRepairsUntilTheSubscriberAcknowledgesOrUnsubscribes` had asserted the early answer. It now requires that a waiting lookup gets the repaired value.
+**Tests.** `OutboxTest.quotaStopsRepairsUntilTheSubscriberAcknowledgesOrUnsubscribes` and `RecoveryTest.absentSubscriberStopsRepairsAndLosesNothing` had asserted the early answer. They now require that a waiting lookup gets the repaired value.

@@ -40,15 +40,18 @@ class RecoveryTest {
         context.runFor(50);
       }
 
-      CompletableFuture<LookupResult> waiting = context.startLookup(0, "quote", 20_000);
+      CompletableFuture<LookupResult> waiting = context.startLookup(0, "quote", 200);
+      CompletableFuture<LookupResult> longWaiting = context.startLookup(0, "quote", 20_000);
       context.runFor(500);
       assertThat(waiting).isDone();
       assertThat(waiting.join().getStatus()).isEqualTo(FACT_STATUS_STALE);
       assertThat(waiting.join().getMessage()).contains("billing");
+      assertThat(longWaiting).isNotDone();
 
       context.electLeader(SHARD_GROUP, 1);
       subscriber.setAbsent(false);
       context.waitUntilValid("quote");
+      assertThat(context.waitFor(longWaiting).getStatus()).isEqualTo(FACT_STATUS_VALID);
       assertThat(context.collectNotices("quote")).hasSizeGreaterThan(2);
       assertThat(subscriber.getMissingNotices()).isEmpty();
     }
