@@ -1,13 +1,12 @@
-# A waiting lookup returned at once while an outbox was full
+# A waiting lookup returned at once while an outbox was full (open)
 
 **Found by** an independent tester (a model), in a recorded history with a subscriber that disconnected for 8 s at a time.
 
 **Symptom.** A lookup with a wait of 10 s returned STALE after 0.01 s, and the fact was VALID 2 s later. No page named that exception.
 
-**Cause.** The leader ended all waits while a subscription blocked the repairs, as if that could not end soon.
+**Cause.** The leader ends all waits while a subscription blocks the repairs.
 
-**Fix.** The exception is deleted. The answer at the end of the wait still names the subscription.
+**A fix that was undone.** Without that rule, a second tester showed a circular wait. A subscriber's handler made a waiting lookup for each notice, the repairs needed its acknowledgement, and each lookup took its whole wait.
+The repairs were still stopped after 40 s, where they resume in 1.4 s with the rule. A leader cannot tell a handler's lookup from another.
 
-**Cost.** While a subscriber is away, such lookups take their whole wait, as they do without a worker.
-
-**Tests.** `OutboxTest.quotaStopsRepairsUntilTheSubscriberAcknowledgesOrUnsubscribes` and `RecoveryTest.absentSubscriberStopsRepairsAndLosesNothing` had asserted the early answer. They now require that a waiting lookup gets the repaired value.
+**Test.** `RecoveryTest.lookupWaitsForASubscriberThatReturns` is expected to fail.

@@ -180,7 +180,7 @@ public final class LeaderLookups {
     if (record != null && result.getStatus() == FactStatus.FACT_STATUS_VALID) {
       LookupResults.addRevisions(result, record, revision);
     } else if (record != null) {
-      isWaiting = waiter.waitEndNanos - now > 0;
+      isWaiting = waiter.waitEndNanos - now > 0 && engine.getBlockingSubscription().isEmpty();
       if (isWaiting && awaitedHashes.add(hash)) {
         engine.addWaiter(hash);
       }
@@ -284,7 +284,9 @@ public final class LeaderLookups {
   }
 
   public void tick(long now) {
-    if (now - expiryNanos >= EXPIRY_INTERVAL_NANOS) {
+    if (!engine.getBlockingSubscription().isEmpty()) {
+      awaitedHashes.forEach(this::onFactChange);
+    } else if (now - expiryNanos >= EXPIRY_INTERVAL_NANOS) {
       expiryNanos = now;
       waitersByHash.forEach(
           (hash, waiters) -> {

@@ -193,11 +193,8 @@ class OutboxTest {
       client.put("filler_rate", encodeNumber(2));
       waitUntilBlockedBy(cluster, "absent");
       client.put("rate", encodeNumber(2));
-      var waitingLookup = client.async().lookupAll(keys, LookupOptions.waitFor(TIMEOUT));
       assertRepairsAreBlocked(cluster, keys, "absent");
       client.unsubscribe("absent");
-      assertThat(waitingLookup.join())
-          .allMatch(result -> result.getValue().equals(encodeNumber(2)));
       cluster.waitForValues(allKeys, 2);
     }
   }
@@ -261,13 +258,12 @@ class OutboxTest {
                     shard -> shard.getLeader().getBlockingSubscription().equals(subscription)));
   }
 
-  /** Asserts that no fact is repaired within 1 s, and that waiting lookups name the cause. */
+  /** Asserts that no fact is repaired within 1 s, and that waiting lookups return at once. */
   private static void assertRepairsAreBlocked(
       TestCluster cluster, List<String> keys, String subscription) throws InterruptedException {
     // A longer delay makes the test stricter, and cannot make it fail.
     Thread.sleep(Duration.ofSeconds(1));
-    var lookup =
-        cluster.getClient().async().lookupAll(keys, LookupOptions.waitFor(Duration.ofMillis(200)));
+    var lookup = cluster.getClient().async().lookupAll(keys, LookupOptions.waitFor(TIMEOUT));
     assertThat(lookup).succeedsWithin(TIMEOUT.dividedBy(2));
     assertThat(lookup.join())
         .hasSameSizeAs(keys)
