@@ -20,3 +20,6 @@ The shards would have to log the last notice that a consumer acknowledged, which
 # The sink retried for ever with a wrong truststore or login setting
 
 The same tester found it. Kafka's client reports those from its constructor, with no type of their own. The sink now creates one client at its start, and exits with status 1 if that fails. The test is `invalidTruststoreStopsTheSink`.
+
+A second tester showed that an outage of an OAuth server then ended the sink too. With OAuth or Kerberos, it therefore retries and logs the cause, also of a wrong setting (`sinkOutlastsAnOutageOfItsOAuthServer`).
+Kafka's default OAuth login had never worked, since the release lacked jose4j. Only the tester's script checks that, because the tests' class path has the library through the broker.

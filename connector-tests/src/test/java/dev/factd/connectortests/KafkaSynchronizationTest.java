@@ -260,6 +260,36 @@ class KafkaSynchronizationTest {
   }
 
   @Test
+  void sinkOutlastsAnOutageOfItsOAuthServer() throws Exception {
+    try (PortReservation closedPorts = PortReservation.reserveAny(1)) {
+      String url = "http://127.0.0.1:" + closedPorts.getBasePort();
+      Path file =
+          Files.writeString(
+              directory.resolve(topic),
+              """
+              security.protocol=SASL_PLAINTEXT
+              sasl.mechanism=OAUTHBEARER
+              sasl.login.callback.handler.class=%1$s.OAuthBearerLoginCallbackHandler
+              sasl.jaas.config=%1$s.OAuthBearerLoginModule required;
+              sasl.oauthbearer.client.credentials.client.id=sink
+              sasl.oauthbearer.client.credentials.client.secret=secret
+              sasl.oauthbearer.token.endpoint.url=%2$s
+              sasl.login.retry.backoff.max.ms=200
+              """
+                  .formatted("org.apache.kafka.common.security.oauthbearer", url));
+      try (var _ =
+          JavaProcess.builder("dev.factd.cli.Main", getLogFile())
+              .addJvmOptions(List.of("-Dorg.apache.kafka.sasl.oauthbearer.allowed.urls=" + url))
+              .addArguments(createArguments(shared, "--kafka-config=" + file))
+              .start()) {
+        waitUntilAsserted(
+            () ->
+                assertThat(getLogFile()).content().contains("Connection refused", "starts again"));
+      }
+    }
+  }
+
+  @Test
   void standbyTakesOverFromALeaderThatHasLostFactd() throws Exception {
     try (TopicReader reader = new TopicReader(broker, topic);
         Deployment lost = new Deployment();

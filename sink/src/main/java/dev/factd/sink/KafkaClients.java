@@ -21,6 +21,7 @@ import static org.apache.kafka.clients.producer.ProducerConfig.RETRY_BACKOFF_MS_
 import static org.apache.kafka.clients.producer.ProducerConfig.TRANSACTIONAL_ID_CONFIG;
 
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
@@ -98,6 +99,19 @@ final class KafkaClients {
   KafkaConsumer<byte[], byte[]> createReader(IsolationLevel level) {
     // The consumer waits for its last fetch when it closes.
     return createConsumer(level, Map.of(FETCH_MAX_WAIT_MS_CONFIG, 50));
+  }
+
+  /**
+   * Whether a client's constructor logs in to a server, whose outage looks like a wrong setting.
+   */
+  boolean needsLoginServer() {
+    Map<String, String> properties = options.kafkaProperties();
+    return properties
+            .getOrDefault("security.protocol", "")
+            .toUpperCase(Locale.ROOT)
+            .startsWith("SASL")
+        && Set.of("GSSAPI", "OAUTHBEARER")
+            .contains(properties.getOrDefault("sasl.mechanism", "GSSAPI").strip());
   }
 
   Admin createAdmin() {

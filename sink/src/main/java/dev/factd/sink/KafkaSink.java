@@ -64,7 +64,9 @@ public final class KafkaSink {
    * @throws IOException if Kafka refuses the settings, the credentials or a record
    */
   public void run() throws IOException, InterruptedException {
-    checkSettings();
+    if (!clients.needsLoginServer()) {
+      checkSettings();
+    }
     while (true) {
       try (SinkTopics topics = new SinkTopics(clients, options)) {
         joinElection(topics);

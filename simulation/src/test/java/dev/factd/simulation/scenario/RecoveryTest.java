@@ -22,11 +22,11 @@ import dev.factd.simulation.consensus.Disk;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
 import dev.factd.simulation.model.Values;
+import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import dev.factd.testsupport.OpenBugException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rules 8, 9 and 10, and recovery from cycles. */
 class RecoveryTest {
@@ -62,7 +62,8 @@ class RecoveryTest {
       value = "a full outbox ends each wait, since the subscriber's handler may be the caller",
       withExceptions = OpenBugException.class)
   void lookupWaitsForASubscriberThatReturns() {
-    try (TestCluster context = new TestCluster(1, 1, 500, NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS)) {
+    try (TestCluster context =
+        new TestCluster(1, 1, 500, NodeConfig.DEFAULT_SWEEP_INTERVAL_MILLIS)) {
       Subscriber subscriber = context.startSubscriber("billing");
       subscriber.setAbsent(true);
       context.defineQuote();
@@ -78,7 +79,8 @@ class RecoveryTest {
       context.waitUntilValid("quote");
 
       LookupResult result = context.waitFor(waiting);
-      OpenBugException.assertBugIsFixed(() -> assertThat(result.getStatus()).isEqualTo(FACT_STATUS_VALID));
+      OpenBugException.assertBugIsFixed(
+          () -> assertThat(result.getStatus()).isEqualTo(FACT_STATUS_VALID));
     }
   }
 
