@@ -67,7 +67,8 @@ class DataDirectoryCompatibilityTest {
         "release-0.3.0",
         "release-0.4.0",
         "release-0.5.0",
-        "release-0.6.0"
+        "release-0.6.0",
+        "release-0.7.0"
       })
   void nodeServesAndRepairsStoredContent(String fixtureName) throws Exception {
     Path fixture = findFixture(fixtureName);
@@ -91,7 +92,7 @@ class DataDirectoryCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"release-0.5.0", "release-0.6.0"})
+  @ValueSource(strings = {"release-0.5.0", "release-0.6.0", "release-0.7.0"})
   void restoredNodeServesAndRepairsStoredBackup(String fixtureName) throws Exception {
     Path fixture = findFixture(fixtureName);
     runRestoredNode(fixture, NODE_TIME, options -> checkRestoredContent(options, fixture));
