@@ -13,7 +13,9 @@ import dev.factd.core.root.EvidenceTable;
 import dev.factd.core.wire.ProgressQuery;
 import dev.factd.core.wire.ShardProgress;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Keeps the {@link WriteProgress} of each awaited write, and bounds their memory. */
@@ -27,7 +29,7 @@ final class FollowedWrites {
   static final int MAX_TOTAL_CANDIDATE_COUNT = 1 << 17;
 
   // A write with at most this many keys causes no check of their total.
-  static final int EXEMPT_KEY_COUNT = 16;
+  private static final int EXEMPT_KEY_COUNT = 16;
   // The query, the set and the lists of one key.
   static final int BYTES_PER_KEY = 48;
   // A wait polls about 20 times as often.
@@ -68,22 +70,47 @@ final class FollowedWrites {
 
   /** See {@link WriteProgress#readProgress}. */
   void readProgress(ProgressQuery query, boolean startsWait, Consumer<ShardProgress> callback) {
+    boolean addsKeys = isLarge(query) && !writes.asMap().containsKey(query);
     WriteProgress write = writes.getUnchecked(query);
     if (startsWait) {
       write.startWait();
     }
     write.readProgress(callback);
-    if (startsWait && query.getKeyHashesCount() > EXEMPT_KEY_COUNT) {
+    if (addsKeys) {
       dropIdleWritesIfFull();
     }
     expireWrites();
   }
 
+  static boolean isLarge(ProgressQuery query) {
+    return query.getKeyHashesCount() > EXEMPT_KEY_COUNT;
+  }
+
+  private long countKeyBytes() {
+    return BYTES_PER_KEY
+        * writes.asMap().keySet().stream().mapToLong(ProgressQuery::getKeyHashesCount).sum();
+  }
+
   private void dropIdleWritesIfFull() {
-    long keyCount =
-        writes.asMap().keySet().stream().mapToLong(ProgressQuery::getKeyHashesCount).sum();
-    if (keyCount * BYTES_PER_KEY > budgets.getMaxCacheBytes()) {
+    if (countKeyBytes() > budgets.getMaxCacheBytes()) {
       writes.asMap().values().removeIf(write -> write.isIdleFor(MIN_IDLE_TIMEOUT));
+    }
+    // Short calls can add any number of writes within MIN_IDLE_TIMEOUT. The most recently used ones
+    // stay: twice the share of the running waits, and one write for each node.
+    long excessBytes = countKeyBytes() - 2 * budgets.getMaxWaitBytes();
+    if (excessBytes <= 0) {
+      return;
+    }
+    List<Map.Entry<ProgressQuery, WriteProgress>> entries =
+        writes.asMap().entrySet().stream()
+            .filter(entry -> isLarge(entry.getKey()) && !entry.getValue().isRunning())
+            .sorted(Comparator.comparingLong(entry -> entry.getValue().getLastUseNanos()))
+            .toList();
+    int evictableCount = entries.size() - budgets.getNodeCount();
+    for (int index = 0; index < evictableCount && excessBytes > 0; index++) {
+      ProgressQuery query = entries.get(index).getKey();
+      writes.invalidate(query);
+      excessBytes -= (long) BYTES_PER_KEY * query.getKeyHashesCount();
     }
   }
 

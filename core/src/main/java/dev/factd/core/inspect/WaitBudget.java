@@ -4,53 +4,71 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Multiset;
-import dev.factd.core.api.RequestException;
 import dev.factd.core.memory.HeapBudgets;
 import dev.factd.core.wire.ProgressQuery;
-import dev.factd.protocol.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
- * Bounds the keys of the waits that one node runs. Every shard's leader keeps them, once for equal
- * waits. The shards do not refuse waits themselves, since two waits that each held some shards
- * would refuse each other for ever. Thread-safe.
+ * Bounds the keys of the waits that one node runs, and queues the others in FIFO order. Every
+ * shard's leader keeps the keys, once for equal waits. The shards do not queue waits themselves,
+ * since two waits that each held some shards would deadlock. Runs on the node loop.
  */
 public final class WaitBudget {
   private final HeapBudgets budgets;
   private final Interner<ProgressQuery> interner = Interners.newWeakInterner();
   private final Multiset<ProgressQuery> queries = HashMultiset.create();
+  private final Queue<QueuedWait> queuedWaits = new ArrayDeque<>();
   private long keyCount;
+
+  private record QueuedWait(ProgressQuery query, Runnable callback) {}
 
   public WaitBudget(HeapBudgets budgets) {
     this.budgets = budgets;
   }
 
-  /**
-   * Returns the instance of {@code query} that equal waits share. The caller must pass it to {@link
-   * #releaseQuery}. Throws OVERLOADED above the share of one of {@code nodeCount} nodes.
-   */
-  public synchronized ProgressQuery acquireQuery(ProgressQuery query, int nodeCount) {
-    int addedCount = query.getKeyHashesCount();
-    if (addedCount <= FollowedWrites.EXEMPT_KEY_COUNT) {
-      return query;
-    }
-    if (!queries.contains(query)) {
-      long maxKeyCount = budgets.getMaxWaitBytes() / FollowedWrites.BYTES_PER_KEY / nodeCount;
-      if (keyCount > 0 && keyCount + addedCount > maxKeyCount) {
-        throw new RequestException(
-            ErrorCode.ERROR_CODE_OVERLOADED,
-            "the node's running waits would have %s keys, but its heap allows %s"
-                .formatted(keyCount + addedCount, maxKeyCount));
-      }
-      keyCount += addedCount;
-    }
-    ProgressQuery sharedQuery = interner.intern(query);
-    queries.add(sharedQuery);
-    return sharedQuery;
+  /** Returns the instance of {@code query} that equal waits share. Thread-safe. */
+  public ProgressQuery internQuery(ProgressQuery query) {
+    return FollowedWrites.isLarge(query) ? interner.intern(query) : query;
   }
 
-  public synchronized void releaseQuery(ProgressQuery query) {
+  /**
+   * Runs {@code callback} once {@code query} fits into the node's share, and returns whether it has
+   * run already. Each callback needs one later call of {@link #releaseQuery}.
+   */
+  public boolean acquireQuery(ProgressQuery query, Runnable callback) {
+    if (!FollowedWrites.isLarge(query) || (queuedWaits.isEmpty() && tryAddQuery(query))) {
+      callback.run();
+      return true;
+    }
+    queuedWaits.add(new QueuedWait(query, callback));
+    return false;
+  }
+
+  public void releaseQuery(ProgressQuery query) {
     if (queries.remove(query, 1) == 1) {
       keyCount -= query.getKeyHashesCount();
     }
+    while (!queuedWaits.isEmpty() && tryAddQuery(queuedWaits.element().query())) {
+      queuedWaits.remove().callback().run();
+    }
+  }
+
+  /** Whether a queued wait needs the share that {@code query} holds. */
+  public boolean isContended(ProgressQuery query) {
+    return FollowedWrites.isLarge(query) && !queuedWaits.isEmpty();
+  }
+
+  private boolean tryAddQuery(ProgressQuery query) {
+    if (!queries.contains(query)) {
+      long maxKeyCount =
+          budgets.getMaxWaitBytes() / FollowedWrites.BYTES_PER_KEY / budgets.getNodeCount();
+      if (keyCount > 0 && keyCount + query.getKeyHashesCount() > maxKeyCount) {
+        return false;
+      }
+      keyCount += query.getKeyHashesCount();
+    }
+    queries.add(query);
+    return true;
   }
 }

@@ -143,6 +143,10 @@ final class WriteProgress {
     return !callbacks.isEmpty();
   }
 
+  long getLastUseNanos() {
+    return lastUseNanos;
+  }
+
   boolean isIdleFor(Duration duration) {
     return !isRunning() && loop.getNanoTime() - lastUseNanos >= duration.toNanos();
   }

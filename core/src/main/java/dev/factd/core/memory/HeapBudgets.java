@@ -48,11 +48,20 @@ public final class HeapBudgets {
   private final AtomicLong resultBytes = new AtomicLong();
   private volatile long heapBytes = Long.MAX_VALUE;
   private volatile int replicaCount = 1;
+  private volatile int nodeCount = 1;
   private volatile long historyBytes;
 
   public void update(long smallestHeapBytes, int localReplicaCount) {
     heapBytes = smallestHeapBytes;
     replicaCount = Math.max(1, localReplicaCount);
+  }
+
+  public void setNodeCount(int count) {
+    nodeCount = Math.max(1, count);
+  }
+
+  public int getNodeCount() {
+    return nodeCount;
   }
 
   public void setHistoryBytes(long byteCount) {

@@ -44,6 +44,11 @@ final class InspectionCalls {
   // therefore end a wait only once no shard's counts have changed for this long.
   private static final long FAILURE_DEBOUNCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  // The time for which a wait keeps its share of the WaitBudget while others are queued. A wait
+  // without a known stale fact may need consecutive polls to end, as for FAILURE_DEBOUNCE_NANOS.
+  private static final long STALE_TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long FINAL_TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final Member member;
   private final ClusterCalls calls;
   private final WaitBudget waitBudget;
@@ -135,8 +140,7 @@ final class InspectionCalls {
     }
     long startNanos = member.loop.getNanoTime();
     return calls
-        .readAfterBarrier(
-            () -> waitBudget.acquireQuery(createQuery(request), member.getLayout().getNodesCount()))
+        .readAfterBarrier(() -> waitBudget.internQuery(createQuery(request)))
         .thenComposeAsync(
             query -> {
               Wait wait =
@@ -145,9 +149,12 @@ final class InspectionCalls {
                       startNanos,
                       TimeUnit.MILLISECONDS.toNanos(request.getWaitMs()),
                       cancellation,
-                      new CompletableFuture<>());
-              var _ = wait.result().whenComplete((_, _) -> waitBudget.releaseQuery(query));
-              pollShards(wait, !request.getIsContinuation());
+                      new CompletableFuture<>(),
+                      new TimeSlice());
+              var _ =
+                  wait.result()
+                      .whenCompleteAsync((_, _) -> waitBudget.releaseQuery(query), member.loop);
+              requestTimeSlice(wait, !request.getIsContinuation());
               return wait.result();
             },
             member.loop);
@@ -158,7 +165,33 @@ final class InspectionCalls {
       long startNanos,
       long timeoutNanos,
       Cancellation cancellation,
-      CompletableFuture<RepairProgress> result) {}
+      CompletableFuture<RepairProgress> result,
+      TimeSlice timeSlice) {}
+
+  /** The time since the first progress that a wait has received with its share of the budget. */
+  private static final class TimeSlice {
+    boolean wasQueued;
+    boolean hasStarted;
+    long startNanos;
+
+    long recordProgress(long now) {
+      if (!hasStarted) {
+        hasStarted = true;
+        startNanos = now;
+      }
+      return now - startNanos;
+    }
+  }
+
+  /**
+   * A queued wait has no timeout. Each call must poll the shards, since a continuation relies on
+   * the first call's {@code startsWait}.
+   */
+  private void requestTimeSlice(Wait wait, boolean startsWait) {
+    wait.timeSlice().hasStarted = false;
+    wait.timeSlice().wasQueued =
+        !waitBudget.acquireQuery(wait.request().getProgress(), () -> pollShards(wait, startsWait));
+  }
 
   private ProgressQuery createQuery(WaitForRepairsRequest request) {
     Requests.checkLimit("revision", request.getRevision(), member.getEvidence().getRevision());
@@ -231,10 +264,21 @@ final class InspectionCalls {
     // never succeed.
     long timeoutNanos =
         Math.max(wait.timeoutNanos(), lacksInputCommits ? MIN_EXCHANGE_TIMEOUT_NANOS : 0);
+    ProgressQuery query = wait.request().getProgress();
+    long remainingSliceNanos =
+        (total.getStaleCount() > 0 ? STALE_TIME_SLICE_NANOS : FINAL_TIME_SLICE_NANOS)
+            - wait.timeSlice().recordProgress(member.loop.getNanoTime());
+    if (wait.timeSlice().wasQueued && total.getStaleCount() == 0) {
+      // The shards may evict the write before the caller's next call leaves the queue.
+      timeoutNanos = Math.max(timeoutNanos, elapsedNanos + remainingSliceNanos);
+    }
     if (total.getIsDone()) {
       confirmCompletion(wait, total.build());
     } else if (elapsedNanos >= timeoutNanos || wait.cancellation().isCancelled()) {
       wait.result().complete(total.build());
+    } else if (remainingSliceNanos <= 0 && waitBudget.isContended(query)) {
+      waitBudget.releaseQuery(query);
+      requestTimeSlice(wait, false);
     } else {
       long intervalNanos =
           Math.max(

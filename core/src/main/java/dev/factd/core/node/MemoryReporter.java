@@ -64,6 +64,7 @@ final class MemoryReporter {
     Set<Integer> nodeIds = Set.copyOf(Layouts.listNodeIds(member.getLayout()));
     reports.retainNodes(
         id -> nodeIds.contains(id) && failureDetector.getHealth(id) != NodeHealth.DEAD);
+    admission.getBudgets().setNodeCount(nodeIds.size());
     admission.update(reports, member.shards.getReplicas().size());
     admission.setRowHeadroom(reports.getRowHeadroomBytes(member.getConfig().nodeId()));
     reports.updateSnapshotBudget(

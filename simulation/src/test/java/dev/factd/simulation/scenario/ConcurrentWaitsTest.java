@@ -8,10 +8,10 @@ import dev.factd.protocol.Limits;
 import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.simulation.model.Key;
+import dev.factd.simulation.model.Program;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.management.JMException;
@@ -72,38 +72,99 @@ class ConcurrentWaitsTest {
   }
 
   @Test
-  void runningWaitsForLargeWritesAreRefusedAboveTheirShareOfTheHeap() {
+  void shardBoundsTheKeysOfShortContinuations() throws JMException {
+    try (TestCluster context = new TestCluster(4)) {
+      List<Long> revisions = writeWithoutWorker(context, 60);
+      long initialCount = countFollowedWrites();
+
+      for (long revision : revisions) {
+        var request = createLargeWait().setWaitMs(0).setIsContinuation(true);
+        assertThat(context.waitFor(startWait(context, request, revision)).getStaleCount()).isOne();
+      }
+
+      // 16 MiB are 21 writes.
+      assertThat(countFollowedWrites()).isBetween(1L, initialCount + 22);
+    }
+  }
+
+  /** 8 MiB for three nodes are three of these waits for each. */
+  @Test
+  void waitsAboveTheirShareOfTheHeapAreQueuedAndAllEnd() throws JMException {
     try (TestCluster context = new TestCluster(3)) {
-      HeapBudgetTest.setHeapBytes(context, 64 << 20);
-      context.defineFact("quote", Key.ofEvidence("rate/0"));
-      context.startWorker();
-      context.waitUntilValid("quote");
-      context.functionVersions.put(TestCluster.FUNCTION, 2);
+      List<Long> revisions = writeWithoutWorker(context, 9);
+      long unrelatedRevision = context.putEvidence("other", 1).getRevision();
+      long initialCount = countFollowedWrites();
+
+      var waits =
+          revisions.stream()
+              .map(revision -> startWait(context, createLargeWait().setWaitMs(60_000), revision))
+              .toList();
+      context.runFor(80);
+      assertThat(countFollowedWrites()).isBetween(1L, initialCount + 3);
+
+      var shortWait = startWait(context, createLargeWait().setWaitMs(0), revisions.getLast());
+      var unrelatedRequest = createLargeWait();
+      unrelatedRequest.getKeysBuilder(0).setKey("other");
+      var unrelatedWait = startWait(context, unrelatedRequest, unrelatedRevision);
       context.runFor(1_000);
+      assertThat(shortWait.resultNow().getStaleCount()).isOne();
+      assertThat(unrelatedWait.resultNow().getIsDone()).isTrue();
+      assertThat(waits).noneMatch(CompletableFuture::isDone);
+
+      context.functionVersions.put(TestCluster.FUNCTION, 1);
+      assertThat(waits).allMatch(wait -> context.waitFor(wait).getIsDone());
+    }
+  }
+
+  /** A failure ends a wait only after 250 ms, during which the shard must keep the write. */
+  @Test
+  void queuedWaitsForAFailedDependentEndInOneCall() {
+    try (TestCluster context = new TestCluster(5)) {
+      HeapBudgetTest.setHeapBytes(context, 64 << 20);
+      context.putEvidence("fee", 1);
+      List<Program.Step> steps =
+          List.of(
+              new Program.Read(Key.ofEvidence("rate/0")),
+              new Program.FailIf(Key.ofEvidence("fee"), 1));
+      context.defineFact("quote", new Program(TestCluster.FUNCTION, steps, 1_000, 0));
+      context.startWorker();
       List<Long> revisions =
-          IntStream.range(0, 6)
+          IntStream.range(1, 10)
               .mapToObj(value -> context.putEvidence("rate/0", value).getRevision())
               .toList();
-      LongFunction<CompletableFuture<RepairProgress>> startWait =
-          revision ->
-              context
-                  .getApi(1)
-                  .waitForRepairs(
-                      createLargeWait().setRevision(revision).build(), Cancellation.NONE);
+      context.runFor(1_000);
 
-      var waits = revisions.stream().map(startWait::apply).toList();
-      var equalWait = startWait.apply(revisions.getFirst());
-      context.runFor(500);
+      var waits =
+          revisions.stream()
+              .map(revision -> startWait(context, createLargeWait().setWaitMs(0), revision))
+              .toList();
 
-      // 8 MiB for three nodes are 58,254 keys for each.
-      assertThat(waits.subList(0, 3)).noneMatch(CompletableFuture::isDone);
-      assertThat(waits.subList(3, 6))
-          .allSatisfy(
-              wait -> assertThat(wait.exceptionNow()).hasMessageContaining("running waits"));
-      assertThat(context.waitFor(equalWait).getStaleCount()).isOne();
-      context.runFor(100);
-      assertThat(context.waitFor(startWait.apply(revisions.getLast())).getStaleCount()).isOne();
+      assertThat(waits.subList(3, 9).stream().map(context::waitFor))
+          .allMatch(progress -> progress.getIsDone() && progress.getFailedCount() == 1);
     }
+  }
+
+  /** Returns the revisions of writes whose one dependent stays STALE, with a heap of 64 MiB. */
+  private static List<Long> writeWithoutWorker(TestCluster context, int writeCount) {
+    HeapBudgetTest.setHeapBytes(context, 64 << 20);
+    context.defineFact("quote", Key.ofEvidence("rate/0"));
+    context.startWorker();
+    context.waitUntilValid("quote");
+    context.functionVersions.put(TestCluster.FUNCTION, 2);
+    context.runFor(1_000);
+    List<Long> revisions =
+        IntStream.range(0, writeCount)
+            .mapToObj(value -> context.putEvidence("rate/0", value).getRevision())
+            .toList();
+    context.runFor(100);
+    return revisions;
+  }
+
+  private static CompletableFuture<RepairProgress> startWait(
+      TestCluster context, WaitForRepairsRequest.Builder request, long revision) {
+    return context
+        .getApi(1)
+        .waitForRepairs(request.setRevision(revision).build(), Cancellation.NONE);
   }
 
   private static WaitForRepairsRequest.Builder createLargeWait() {
