@@ -11,7 +11,16 @@ public final class ResponseBudget {
   /** A response of this size costs about as much as its call, and is never refused. */
   private static final int MAX_EXEMPT_BYTES = 16 << 10;
 
+  /** The limit of {@link #pacedBytes}, and of {@link #unflushedBytes}. */
+  static final long MAX_PACED_BYTES = MAX_BYTES / 4;
+
   private final AtomicLong usedBytes = new AtomicLong();
+
+  /** The exact size of the responses that paced streams have not yet passed to gRPC. */
+  final AtomicLong pacedBytes = new AtomicLong();
+
+  /** The part of {@link #pacedBytes} that waits for a connection's loop, and not for a client. */
+  final AtomicLong unflushedBytes = new AtomicLong();
 
   /** The bytes of one response. Thread-safe. */
   public final class Reservation {

@@ -66,6 +66,9 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   /** Once a response has been dropped, so are all later ones, and the stream ends. */
   private volatile boolean isOverflowed;
 
+  /** Whether gRPC would take a response at once. */
+  private volatile boolean isWritable = true;
+
   /** After the client's last request, the call completes when all expected results are sent. */
   ResponseStream(
       StreamObserver<R> observer,
@@ -176,13 +179,30 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
       isOverflowed = true;
     }
     if (!isOverflowed) {
+      addIfPaced(budget.pacedBytes, response.getSerializedSize());
+      addIfPaced(budget.unflushedBytes, response.getSerializedSize());
       submittedResponses.add(response);
     }
   }
 
+  private void addIfPaced(AtomicLong counter, long byteCount) {
+    if (isPaced) {
+      counter.addAndGet(byteCount);
+    }
+  }
+
+  /**
+   * Above the node's limit, a stream takes only a response that will leave the heap at the next
+   * flush. Clients that do not read therefore cannot block the other streams.
+   */
   @Override
   public boolean hasCapacity() {
-    return unsentByteCount.get() < MAX_MERGED_BYTES;
+    long byteCount = unsentByteCount.get();
+    return budget.pacedBytes.get() < ResponseBudget.MAX_PACED_BYTES
+        ? byteCount < MAX_MERGED_BYTES
+        : byteCount == 0
+            && isWritable
+            && budget.unflushedBytes.get() < ResponseBudget.MAX_PACED_BYTES;
   }
 
   @Override
@@ -213,7 +233,10 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   private void flushResponses() {
     isFlushScheduled.set(false);
     for (R response; (response = submittedResponses.poll()) != null; ) {
-      if (!isClosed) {
+      addIfPaced(budget.unflushedBytes, -response.getSerializedSize());
+      if (isClosed) {
+        addIfPaced(budget.pacedBytes, -response.getSerializedSize());
+      } else {
         unsentResponses.add(response);
       }
     }
@@ -244,10 +267,12 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   private void sendUnsentResponses() {
     closeIfRevoked(); // A worker or consumer receives data without sending a request.
     while (!unsentResponses.isEmpty() && call.isReady()) {
+      isWritable = false;
       R response = mergeUnsentResponses();
       outstandingResultCount -= countResults.applyAsInt(response);
       call.onNext(response);
     }
+    isWritable = call.isReady();
     updateBudget();
     boolean readsWhileSending = isPaced && !isHalfClosed && !isCongested();
     if (isClosed || (!unsentResponses.isEmpty() && !readsWhileSending)) {
@@ -276,6 +301,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
       merged = (merged == null ? first.toBuilder() : merged).mergeFrom(next);
     }
     unsentByteCount.addAndGet(-byteCount);
+    addIfPaced(budget.pacedBytes, -byteCount);
     return merged == null ? first : (R) merged.build();
   }
 
@@ -308,6 +334,8 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
 
   private void closeSession() {
     isClosed = true;
+    unsentResponses.forEach(
+        response -> addIfPaced(budget.pacedBytes, -response.getSerializedSize()));
     unsentResponses.clear();
     updateBudget();
     if (session != null) {
