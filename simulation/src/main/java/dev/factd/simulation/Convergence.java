@@ -27,6 +27,7 @@ import dev.factd.simulation.client.Workload;
 import dev.factd.simulation.client.Writer;
 import dev.factd.simulation.cluster.SimulatedCluster;
 import dev.factd.simulation.cluster.SimulatedNode;
+import dev.factd.simulation.consensus.SimulatedConsensus;
 import dev.factd.simulation.model.Catalog;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.RandomGraph;
@@ -89,6 +90,16 @@ final class Convergence {
 
   void waitForPlacement() {
     waitUntilEmpty(CLUSTER_CONVERGES, "replicas are misplaced", this::findPlacementErrors);
+  }
+
+  /** Runs no event unless a group has fewer voters than the replica count. */
+  void waitForDemotedVoters() {
+    SimulatedConsensus consensus = cluster.getConsensus();
+    if (consensus.getReplicas().stream()
+        .map(replica -> consensus.getCommittedMembers(replica.getGroupId()))
+        .anyMatch(members -> members.voters().size() < cluster.getSettings().replicaCount())) {
+      waitForPlacement();
+    }
   }
 
   /** Waits until the notices, and then the lookups on every member, show {@code expected}. */

@@ -15,6 +15,7 @@ import dev.factd.simulation.model.Catalog;
 import dev.factd.simulation.model.RandomGraph;
 import dev.factd.simulation.oracle.HistoryChecker;
 import dev.factd.simulation.runtime.Invariant;
+import dev.factd.simulation.runtime.Network;
 import dev.factd.simulation.runtime.Scheduler;
 import dev.factd.simulation.runtime.Scheduler.TraceLevel;
 import java.util.EnumSet;
@@ -50,6 +51,12 @@ public final class Simulation {
   static final long FIRST_GUARD_SEED = 27_000;
   static final long FIRST_URGENT_REPLICA_SEED = 28_000;
   private static final int MAX_SHARD_COUNT_AFTER_SPLITS = 9;
+
+  /**
+   * For this long after the faults stop, a delayed heartbeat of a node's previous, stopping process
+   * may have that node demoted.
+   */
+  private static final long LATE_DEMOTION_NANOS = Network.MAX_LONG_DELAY_NANOS + SECOND;
 
   private static final List<RandomGraph.Shape> SMALL_SHAPES =
       List.copyOf(
@@ -228,6 +235,10 @@ public final class Simulation {
 
     TolerableFaults.Kind lastingFault =
         scheduler.drawElement(List.of(TolerableFaults.Kind.values()));
+    if (lastingFault.stopsReplicas() && scheduler.getTimeNanos() < endNanos + LATE_DEMOTION_NANOS) {
+      // Beside a demoted voter, such a fault is the second failure, which stops the group.
+      convergence.waitForDemotedVoters();
+    }
     tolerableFaults.injectFault(lastingFault);
     // The storm starts before or after the cluster has detected the fault.
     scheduler.runFor(scheduler.drawLogUniform(MICROSECOND, 3 * SECOND));

@@ -23,6 +23,8 @@ public final class Network {
   /** The channel of the probes with which nodes find a route around a broken link. */
   static final int PROBE_CHANNEL = -2;
 
+  public static final long MAX_LONG_DELAY_NANOS = 2_000 * MILLISECOND;
+
   /** Selects messages. */
   public interface Filter {
     Filter NONE = (senderId, receiverId, channel) -> false;
@@ -110,7 +112,7 @@ public final class Network {
 
   public long drawDelayNanos() {
     return scheduler.drawBoolean(quality.longDelayProbability)
-        ? scheduler.drawLogUniform(5 * MILLISECOND, 2_000 * MILLISECOND)
+        ? scheduler.drawLogUniform(5 * MILLISECOND, MAX_LONG_DELAY_NANOS)
         : scheduler.getTiming().getMinNetworkDelayNanos()
             + scheduler.drawExponential(quality.meanDelayNanos);
   }
