@@ -8,4 +8,8 @@
 [`SurvivorCheck`](listed-node-without-the-flag.md) keeps a root replica closed until a heartbeat of every listed node arrives. A node sent heartbeats only to the nodes of its layout,
 and in reply to a newer layout generation. That reply had let the first recovery finish. In the second, the generations were equal.
 
-**Test.** `RepeatedRecoveryTest.recoveryFinishesWithTheSameList` is expected to fail.
+**Fix.** Until its recovery has a new layout, a forced node sends its periodic heartbeat to every listed node too. A reply to each heartbeat of such a node could have looped between two nodes whose layouts lack each other.
+
+**Cost.** One message per heartbeat interval for each listed node that the layout lacks, during a recovery. No format changes.
+
+**Test.** `RepeatedRecoveryTest.recoveryFinishesWithTheSameList` fails without the fix.

@@ -26,7 +26,9 @@ final class Heartbeats {
   }
 
   void sendPeriodicHeartbeat() {
-    gossip.runRound(createMessage(), Layouts.listNodeIds(member.getLayout()));
+    gossip.runRound(
+        createMessage(),
+        member.layoutExchange.survivorCheck.listHeartbeatTargets(member.getLayout()));
   }
 
   /** Tells every node of a change at once. */

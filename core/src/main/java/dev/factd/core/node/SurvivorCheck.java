@@ -1,8 +1,10 @@
 package dev.factd.core.node;
 
+import dev.factd.core.placement.Layouts;
 import dev.factd.core.placement.PeerFilter;
 import dev.factd.core.wire.ClusterLayout;
 import dev.factd.core.wire.Heartbeat;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,17 @@ final class SurvivorCheck {
     } else if (peerFilter.survivorIds().contains(heartbeat.getNodeId())) {
       awaitedIds.add(heartbeat.getNodeId());
     }
+  }
+
+  /**
+   * Returns the nodes of {@code layout} and, during the recovery, the listed nodes that it lacks.
+   * Those wait for this node's heartbeat too.
+   */
+  List<Integer> listHeartbeatTargets(ClusterLayout layout) {
+    List<Integer> nodeIds = Layouts.listNodeIds(layout);
+    return peerFilter.isForcing(layout)
+        ? Layouts.union(nodeIds, peerFilter.survivorIds().stream().sorted().toList())
+        : nodeIds;
   }
 
   /** Describes what a node with the committed {@code layout} waits for, or returns null. */

@@ -111,7 +111,7 @@ public final class Layouts {
     return nodeIds.stream().filter(id -> !excludedIds.contains(id)).toList();
   }
 
-  static List<Integer> union(List<Integer> firstIds, List<Integer> secondIds) {
+  public static List<Integer> union(List<Integer> firstIds, List<Integer> secondIds) {
     return Stream.concat(firstIds.stream(), secondIds.stream()).distinct().toList();
   }
 

@@ -6,25 +6,19 @@ import dev.factd.protocol.ChangeMembershipRequest;
 import dev.factd.protocol.NodeInfo;
 import dev.factd.simulation.cluster.ClusterSettings;
 import dev.factd.simulation.consensus.Disk;
-import dev.factd.testsupport.OpenBugException;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A second {@code --force-members}, after the first has lost the addition of a listed node. */
 class RepeatedRecoveryTest {
   @Test
-  @ExpectedToFail(
-      value = "node 3 waits for a heartbeat from node 2, whose layout lacks it",
-      withExceptions = OpenBugException.class)
   void recoveryFinishesWithTheSameList() {
     TestCluster context = recoverWithoutTheAdditionOfNodeThree();
 
     forceMembers(context, 2, 3);
 
-    boolean isReady = context.getStatus(2).getIsReady();
-    OpenBugException.assertBugIsFixed(() -> assertThat(isReady).isTrue());
+    assertThat(context.getStatus(2).getIsReady()).isTrue();
   }
 
   @Test
