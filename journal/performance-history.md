@@ -1,6 +1,6 @@
 # Performance history
 
-[Performance](../docs/performance.md) has the current figures, the commands and the terms. [Baseline](baseline.md) covers the first working version.
+[Performance](../docs/performance.md) has the current figures, the commands and the terms. [Baseline](baseline.md) covers the first working version, and [the cost of the fixes](cost-of-fixes.md#release-070-against-060) compares 0.7.0 with 0.6.0.
 
 ## Release 0.6.0 against 0.5.0 and the first working version
 
@@ -48,9 +48,68 @@ The new SDK cannot talk to `60e31e7`, which used its own, costlier benchmark. No
 
 Peak commits are only 8% above those of 0.5.0. The same benchmark also raised the figure of 0.5.0, from 313,000-348,000 below on another machine, so part of the earlier gain was probably the benchmark's or the SDK's.
 
-The [single runs](../docs/performance.md#single-runs) followed on a second machine, whose host withheld 173 s from `wide-pool`, 756 s from the churn and 511 s from the peak with 15 shards. So they cannot show whether the release is
+The [single runs](#single-runs-of-060) followed on a second machine, whose host withheld 173 s from `wide-pool`, 756 s from the churn and 511 s from the peak with 15 shards. So they cannot show whether the release is
 better or worse than 0.5.0 there. In the run with churn, the three storms before it took 4,426, 3,523 and 4,362 ms, and the churn's writes had a p99 of 2,376 ms. With 15 shards, the peak phase made only 17,500 evidence writes a second.
 The idle cluster with 1,024 shards counted 252 elections during its load, which was not examined.
+
+### 0.6.0 against PostgreSQL
+
+The two ran alternately. 0.6.0 reached 2.1 times PostgreSQL's peak commits and 2.7 times its peak lookups. Its recovery took 0.69 times as long, and its lookup p99 was 6.3 times as high.
+[Performance](../docs/performance.md#peak-rates-and-postgresql) has PostgreSQL's runs.
+
+### Single runs of 0.6.0
+
+Each of these ran **once**, on a machine whose host was often busy. The *host wait* is the time that the vCPUs waited for the host, as a share
+of the CPU time that the run used. A run with a large one does not show what a quiet machine achieves.
+
+```sh
+bin/factd bench --workload workloads/wide-pool.json --duration 19 --report report.json
+bin/factd bench --workload workloads/fulwood-small.json --duration 67 --report report.json   # churn
+bin/factd bench --workload experiments/event-loops/leader-kill.json --report report.json
+workloads/generate.py mesh 9202 >mesh.json && bin/factd bench --workload mesh.json --report report.json
+workloads/check_report.py mesh.json report.json
+```
+
+| Workload | Host wait | Result | Target |
+| --- | --- | --- | --- |
+| The leader is killed in a storm | 1% | Recovery in 3,466. Gaps of 21 in lookups, 152 in writes and 318 in commits. | Gaps of 25 in lookups, met, and 300 in commits, **missed** |
+| `wide-pool`: 6,400 slots, floor 178 | 22% | Recovery in 2,413, 1,619 and 1,417 | 700, **missed** |
+| Churn: a rate changes 50 times a second | 46% | A dependent stays stale for up to 17,930. A storm meanwhile takes 3.6 times its floor. | 8,000 and 1.9, **missed** |
+| `mesh`, floor 1,960 | 6% | Recovery in 4,295, 2,849 and 2,790. Lookup p99 214, stale-hit p99 1,921. | 2,620, 10 and 112, **missed** |
+| `stream`: 5,200 writes/s | 7% | Two storms with a floor of 710 take 2,641 and 1,969. Lookup p99 138, stale-hit p99 921. | 1,200, 10 and 83, **missed** |
+| `--peak --server-option=--shards=15` | 25% | 326,000 commits/s. [Development runs](flat-batches.md#more-shards) on quieter hosts reached 422,000 to 475,000. | 850,000, **missed** |
+
+The [experiments](../experiments/README.md) measure single parts, on three nodes:
+
+| Measure | Command, in `experiments/` | Result | Target |
+| --- | --- | --- | --- |
+| Bulk load of 17 million evidence records | `evidence/measure_writes.py` | 690,000/s | 1 million, **missed** |
+| Restart of a node with those records | The same | 6.9 s | 8 s, met |
+| Single writes without facts: 9 shards; 1,024 | The same | 204,000-215,000/s; 190,000-209,000/s | 250,000, **missed** |
+| An idle node with 1,024 replicas | The same | 73 threads, 0.19 cores | 0.1 cores, **missed** |
+| Its failover: the gap in commits | `event-loops/idle-failover.json` | 428 | 1,000, met |
+| One level of an idle chain (host wait about 10%) | `event-loops/idle-chain.json` | 6.3 | 2, **missed** |
+| A Raft entry: CPU time; commit p50 (the same) | `raft/run.py 9 350 150/s` | 830-960 µs; 2.2 | 550 µs; 0.6, **missed** |
+
+### The roofline in full
+
+The bounds are computed from these costs, which were measured on the same hardware:
+
+| Operation | Cost |
+| --- | --- |
+| A dependent load that misses the cache | 290-450 ns |
+| A TCP round trip between cores | about 85 µs |
+| `fdatasync` | 0.15-0.4 ms |
+| A Raft commit, its `fdatasync` included | 1.05-1.3 ms |
+
+| Bound | Derivation |
+| --- | --- |
+| Storm recovery | The floor, plus about 12% for the repairs of background writes (`measured_floor_ms`). Losing 10% of the workers 1 s into the storm adds up to 0.25 s, and a second storm adds its floor. |
+| Stale hit | Three levels of compute, lease (a round trip) and Raft commit. The functions take 9 ms together at their medians, and 45 ms if each is at its p99. |
+| Write acknowledgement | A round trip and a Raft commit. |
+| Lookup latency | Two round trips, the client's and the barrier's, and about three misses. |
+| Lookups per CPU second | Three misses: 0.74-1.15 million. On 32 cores that is 24-37 million a second, with no CPU left for clients. |
+| Commits per second | About 12 misses on the leader and 2 on each follower, 4.6-7.2 µs: 4.4-6.9 million on 32 cores. At 3 x about 175 log bytes for a quote, a million commits write 0.5 GB. |
 
 ## Builds before release 0.6.0
 
@@ -80,6 +139,22 @@ Each ran once on 32 vCPUs, with no violation and no refused lookup. The first fo
 | `revalue`, seed 9101 | 85 | 21,255 and 19,757 (10,453); behind them 230, 220 and 247 (3) | 86 | 579 | 189 | |
 | `inventory`, seed 9101 | 37 | 37 (2); 396 (150); 82 (2) | 74 | 280 | 411 | 41,900 writes/s; last notice p50 59, p99 695 |
 | `fulwood-one-machine.json`, on a later build, cut to three storms in 32 s | 197 | 3,692; 3,381; with the leader killed 3,591 (2,860) | 37 | 632 | 190 | Load 265 s; 372 resident bytes a replica; gaps of 78 in lookups, 319 in writes and 487 in commits |
+
+### Targets measured only before 0.6.0
+
+These ran on builds shortly before the last changes to scheduling, once each unless stated. The previous two sections have the details.
+
+| Workload | Result | Target |
+| --- | --- | --- |
+| `fulwood-one-machine.json`: 40 million facts on six nodes | The load takes 265 s. Storms take 1.29 and 1.18 times their floor, and 1.26 with the leader killed. A replica of a fact takes 372 resident bytes. | 80 s, 1.2, 1.3 and 300 bytes: **missed**, except in the last two storms |
+| `starved-totals.json` | Storms take 1.22 and 1.06 times their floor, with a write p99 of 33. | 1.4 and 2,000, met |
+| `fulwood-rollout.json`, three runs | A rollout takes 1.22 to 1.23 times its floor, and at most 0.3% of the lookups are not VALID. | 1.5 and 0.5%, met |
+| `deep` | Storms take 5 to 8 times their floor. | 1.7 to 3.9, **missed** |
+| `revalue` | A small change behind a storm of nearly all facts takes 220 to 247. | 64, **missed** |
+| `inventory`: 42,000 writes/s | The p99 from a write to its last notice is 695. | 100, **missed** |
+
+The shapes `wide`, `dynamic`, `burst` and `feed`, a machine with 20 cores, the cost of TLS, and [single calls](../docs/benchmark.md#single-calls) were not timed
+on 0.6.0. The [journal](README.md) shows where the time of the missed targets goes.
 
 ## Release 0.4.0, and the cost of the fixes in 0.5.0
 
