@@ -128,7 +128,7 @@ To understand the design, start with [sharding](sharding.md), [staleness detecti
 | [Coverage of the checks](verify-coverage.md) | Why did the checks miss bugs? |
 | [Undetected recoveries](undetected-recoveries.md) | Which operator errors can no node notice? |
 | [Independent review](review.md) | What did reading the code find? |
-| Verification of [0.3.0](verification-0.3.0.md), [0.4.0](verification-0.4.0.md), [0.5.0](verification-0.5.0.md) and [0.6.0](verification-0.6.0.md) | Which runs checked each release? |
+| Verification of [0.3.0](verification-0.3.0.md), [0.4.0](verification-0.4.0.md), [0.5.0](verification-0.5.0.md), [0.6.0](verification-0.6.0.md) and [0.7.0](verification-0.7.0.md) | Which runs checked each release? |
 | Verification of [format 4](verification-format-4.md), [the redesign](verification-redesign.md) and [the evidence path](verification-evidence-path.md) | Which runs checked the changes of 0.6.0? |
 
 ## Measuring
@@ -146,6 +146,7 @@ To understand the design, start with [sharding](sharding.md), [staleness detecti
 | [Storms beside writes](storms-beside-writes.md), [remote inputs](remote-inputs.md) | What does a repair cost beside 100,000 writes a second? |
 | [Saturation](saturation.md), [failover under overload](overload-failover.md) | What delays storms, failovers and restarts when the CPU is saturated? |
 | [The budget of a task](task-budget.md) | How is a long task on a loop detected? |
+| [Unexplained failures](bugs/unexplained-failures.md) | What caused the failures that 0.6.0 left untraced? |
 | [Cost of the fixes](cost-of-fixes.md) | Did the bug fixes since 0.6.0 cost speed? |
 | [Isolated gains](isolated-gains.md) | What did changes that landed together gain alone? |
 | [The bottleneck at each size](scale.md) | What stopped larger clusters? |
