@@ -8,6 +8,7 @@
 
 **Fix.** `ResponseBudget` counts the exact bytes that the streams of workers and consumers have not passed to gRPC. Above a sixteenth of the heap, a stream takes a response only if gRPC would accept it at once,
 and only while less than another sixteenth waits for the connections' threads. Pausing all streams was simpler, but 16 clients that do not read would then stop all repairs.
+A second tester showed that one response for each flush slowed a healthy worker's reads about 200 times beside such clients, so a stream may now have 16 KiB.
 
 **Cost.** Up to four atomic additions for each response, which was not timed. A paused shard notices capacity within 10 ms.
 

@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.raft.storage.GroupStorage;
-import dev.factd.raft.storage.TermFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
@@ -261,25 +259,6 @@ class DamageTest {
     return cluster.listFiles(0, "snapshot").getLast();
   }
 
-  @Test
-  void revertedProcessDiscardsOnlyAReplicaThatItLeads() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 3)) {
-      cluster.startVoters();
-      cluster.commitValues(3, 10);
-      cluster.waitForConvergence();
-      cluster.crashNodes(0, 1, 2);
-
-      for (int nodeId = 0; nodeId < 3; nodeId++) {
-        GroupStorage.markReverted(cluster.getDataDirectory(nodeId), nodeId);
-      }
-
-      // The leader and at least one follower have voted for the leader.
-      assertThat(List.of(0, 1, 2))
-          .filteredOn(id -> Files.exists(cluster.getGroupDirectory(id).resolve("reverted")))
-          .hasSizeBetween(1, 2);
-    }
-  }
-
   /** A shard that continues from the files of a lost split is new to the layout. */
   @Test
   void newGroupOfOneRefusesItsDamagedFiles() throws Exception {
@@ -312,8 +291,7 @@ class DamageTest {
       case MISSING_TERM -> Files.delete(termFile);
       case MISSING_SNAPSHOT -> deleteFiles(cluster, "snapshot");
       case MISSING_LOG -> deleteFiles(cluster, "segment");
-      case REVERTED_PROCESS ->
-          GroupStorage.markReverted(cluster.getDataDirectory(0), TermFile.readVote(termFile));
+      case REVERTED_PROCESS -> GroupStorage.markReverted(cluster.getDataDirectory(0));
     }
     cluster.startNodes(0);
     return cluster;

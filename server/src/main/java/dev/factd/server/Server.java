@@ -278,9 +278,9 @@ final class Server {
         new IOException(
             "Node "
                 + peerId
-                + " knows a later state of this process, so its machine was reverted to a snapshot of its memory. The replicas that it may lead count as damaged at the next start");
+                + " knows a later state of this process, so its machine was reverted to a snapshot of its memory. Its replicas count as damaged at the next start");
     try {
-      GroupStorage.markReverted(options.dataDirectory, options.nodeId);
+      GroupStorage.markReverted(options.dataDirectory);
     } catch (IOException e) {
       error.addSuppressed(e);
     }

@@ -111,29 +111,18 @@ public record GroupStorage(
   }
 
   /**
-   * Makes each replica that may lead its term count as damaged when it is next opened. A leader
-   * that was reverted to a snapshot of its memory may have written other entries with the index and
-   * term of its lost ones, and Raft would take those for equal. Any other replica is only an old
-   * copy.
+   * Makes every replica count as damaged when it is next opened. A leader that was reverted to a
+   * snapshot of its memory may have written other entries with the index and term of its lost ones,
+   * and Raft would take those for equal.
    */
-  public static void markReverted(Path dataDirectory, int nodeId) throws IOException {
+  public static void markReverted(Path dataDirectory) throws IOException {
     for (int groupId : listGroupIds(dataDirectory)) {
       Path directory = resolveGroup(dataDirectory, "groups", groupId);
       try {
-        if (mayHaveVotedFor(directory, nodeId)) {
-          DurableFiles.replaceFile(directory.resolve(REVERT_MARKER_NAME), new byte[0]);
-        }
+        DurableFiles.replaceFile(directory.resolve(REVERT_MARKER_NAME), new byte[0]);
       } catch (NoSuchFileException _) {
         // The replica has been deleted meanwhile.
       }
-    }
-  }
-
-  private static boolean mayHaveVotedFor(Path directory, int nodeId) {
-    try {
-      return TermFile.readVote(directory.resolve("term")) == nodeId;
-    } catch (IOException _) {
-      return true;
     }
   }
 

@@ -27,12 +27,6 @@ public final class TermFile {
     }
   }
 
-  /** Returns the vote in {@code file} without changing the file. */
-  public static int readVote(Path file) throws IOException {
-    ByteBuffer body = FileFormat.TERM.readBlock(file, ByteBuffer.wrap(Disk.readFile(file)));
-    return body.getInt(body.position() + Long.BYTES);
-  }
-
   /** Any thread may call it. */
   public long getTerm() {
     return term;

@@ -39,6 +39,10 @@ import org.jspecify.annotations.Nullable;
 final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   static final long MAX_UNSENT_BYTES = 128 << 20;
   static final int MAX_MERGED_BYTES = 1 << 20;
+
+  /** Above the node's limit, this still lets many small responses share one flush. */
+  private static final int MAX_PACED_BACKLOG_BYTES = 16 << 10;
+
   private static final long NO_TIMER = Long.MAX_VALUE;
 
   private final ServerCallStreamObserver<R> call;
@@ -192,7 +196,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
   }
 
   /**
-   * Above the node's limit, a stream takes only a response that will leave the heap at the next
+   * Above the node's limit, a stream takes only responses that will leave the heap at the next
    * flush. Clients that do not read therefore cannot block the other streams.
    */
   @Override
@@ -200,7 +204,7 @@ final class ResponseStream<Q, R extends Message> implements Session.Sink<R> {
     long byteCount = unsentByteCount.get();
     return budget.pacedBytes.get() < ResponseBudget.MAX_PACED_BYTES
         ? byteCount < MAX_MERGED_BYTES
-        : byteCount == 0
+        : byteCount < MAX_PACED_BACKLOG_BYTES
             && isWritable
             && budget.unflushedBytes.get() < ResponseBudget.MAX_PACED_BYTES;
   }

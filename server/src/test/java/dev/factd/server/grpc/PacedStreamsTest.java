@@ -146,6 +146,19 @@ final class PacedStreamsTest {
   }
 
   @Test
+  void smallResponsesShareAFlushBesideClientsThatDoNotRead() {
+    fillStreamsAndBuffers(openCalls());
+    FakeCall healthyCall = new FakeCall();
+    WorkResponse smallResponse =
+        WorkResponse.newBuilder().addLeases(LeaseBatch.newBuilder().setTerm(1)).build();
+
+    for (int count = 0; count < 100; count++) {
+      assertThat(healthyCall.stream.hasCapacity()).isTrue();
+      healthyCall.stream.sendResponse(smallResponse);
+    }
+  }
+
+  @Test
   void cancelledStreamsReleaseTheirBytes() {
     List<FakeCall> calls = openCalls();
     fillStreamsAndBuffers(calls);
