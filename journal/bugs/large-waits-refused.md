@@ -14,4 +14,6 @@ A query without keys needs no memory, but counts the failures of later writes, a
 
 **Cost.** A queued call can return after its `wait_ms`, and the shards may collect its candidates again in each turn.
 
+**Still open.** A second tester showed that about 30 of 100 concurrent waits for 16,000 keys outlast the SDKs' 20 s in that queue, with heaps of 256 MiB. `queuedWaitsAnswerSoonAfterTheirWaitTime` is expected to fail.
+
 **Tests.** In `ConcurrentWaitsTest`: `waitsAboveTheirShareOfTheHeapAreQueuedAndAllEnd`, which replaces the test of the refusal, and `queuedWaitsForAFailedDependentEndInOneCall`.

@@ -7,7 +7,7 @@
 **Cause.** The process keeps its incarnation and has not restarted, so it is neither fenced nor does it rejoin. As a leader, it appends other entries with the index and term of its lost ones, and Raft takes those for equal.
 
 **Fix.** Each process counts the frames that it has received from each peer, and reports that count to the peer. The peer returns the highest report in each hello. A revert breaks the connections, so a
-handshake precedes any new message. A process that gets a report above its own count stops, and marks the replicas in whose term it has voted for itself as damaged, since it may already have appended. They rejoin empty at the next start.
+handshake precedes any new message. A process that gets a report above its own count stops, and marks its replicas as damaged, since it may already have appended. They rejoin empty at the next start.
 
 | Option | Verdict |
 | --- | --- |
@@ -28,7 +28,16 @@ It returned them as its own, and every member discarded its replicas. A report n
 
 **Cost.** An atomic increment for each received frame, 33 bytes at most every 10 ms on each connection, and 28 bytes in a hello. The CPU time was not measured.
 The reports are in a heartbeat's payload and at the end of the hello, from feature level 1 on. Nothing is detected before `upgrade finalize`.
-If all machines are reverted to snapshots of different instants, all but the newest exit, and the cluster may wait for `--trust-disk`. The same tester showed that the first version, which marked every replica, left no majority for that flag.
+
+**A second regression, which is open.** If all machines are reverted to snapshots of different instants, all but the newest discard their replicas, and the cluster needs `--force-members`. 0.6.0 continued, and could then diverge.
+`DamageTest.revertOfMostMachinesLeavesAMajorityOfReplicas` is expected to fail. Two attempts kept the followers' replicas, and let that cluster continue. Both failed another tester's case, with `old`, `new`, `new`:
+
+| A replica was kept if | Why that is wrong |
+| --- | --- |
+| It had not voted for itself in its stored term | A leader can append, and then learn a higher term from a peer that has no report. |
+| Its last entry also had that term | That peer appends its own entries after the conflicting one. |
+
+A set in memory of the groups that the process has ever led would be safe. It was not built.
 
 **What remains.** A peer that has heard nothing since the snapshot [cannot know](../undetected-recoveries.md). One that has restarted has forgotten the reports, which are only in memory.
 If the node itself has restarted since the snapshot, the reverted process exits as a replaced one, and marks nothing, because its successor may use the same volume.

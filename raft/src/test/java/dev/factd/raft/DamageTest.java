@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.factd.consensus.rejoin.RecoveryOverride;
 import dev.factd.raft.storage.GroupStorage;
+import dev.factd.testsupport.OpenBugException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DamageTest {
   enum Damage {
@@ -257,6 +259,32 @@ class DamageTest {
     cluster.crashNodes(2);
     cluster.wipeDisk(2);
     return cluster.listFiles(0, "snapshot").getLast();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a reverted process discards every replica, also an intact one",
+      withExceptions = OpenBugException.class)
+  void revertOfMostMachinesLeavesAMajorityOfReplicas() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.startVoters();
+      cluster.commitValues(3, 10);
+      cluster.waitForConvergence();
+      cluster.crashNodes(0, 1, 2);
+
+      int intactCount = 0;
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        if (nodeId < 2) {
+          GroupStorage.markReverted(cluster.getDataDirectory(nodeId));
+        }
+        if (GroupStorage.hasIntactLog(cluster.getDataDirectory(nodeId), cluster.groupId)) {
+          intactCount++;
+        }
+      }
+
+      boolean hasMajority = intactCount >= 2;
+      OpenBugException.assertBugIsFixed(() -> assertThat(hasMajority).isTrue());
+    }
   }
 
   /** A shard that continues from the files of a lost split is new to the layout. */

@@ -9,6 +9,7 @@ import dev.factd.protocol.RepairProgress;
 import dev.factd.protocol.WaitForRepairsRequest;
 import dev.factd.simulation.model.Key;
 import dev.factd.simulation.model.Program;
+import dev.factd.testsupport.OpenBugException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Waits whose dependents together exceed what a shard keeps for them. */
 class ConcurrentWaitsTest {
@@ -116,23 +118,28 @@ class ConcurrentWaitsTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(value = "a queued wait has no timeout", withExceptions = OpenBugException.class)
+  void queuedWaitsAnswerSoonAfterTheirWaitTime() {
+    try (TestCluster context = new TestCluster(6)) {
+      List<Long> revisions = writeWithFailedDependent(context, 150);
+
+      var waits =
+          revisions.stream()
+              .map(revision -> startWait(context, createLargeWait().setWaitMs(200), revision))
+              .toList();
+      context.runFor(2_000);
+
+      long pendingCount = waits.stream().filter(wait -> !wait.isDone()).count();
+      OpenBugException.assertBugIsFixed(() -> assertThat(pendingCount).isZero());
+    }
+  }
+
   /** A failure ends a wait only after 250 ms, during which the shard must keep the write. */
   @Test
   void queuedWaitsForAFailedDependentEndInOneCall() {
     try (TestCluster context = new TestCluster(5)) {
-      HeapBudgetTest.setHeapBytes(context, 64 << 20);
-      context.putEvidence("fee", 1);
-      List<Program.Step> steps =
-          List.of(
-              new Program.Read(Key.ofEvidence("rate/0")),
-              new Program.FailIf(Key.ofEvidence("fee"), 1));
-      context.defineFact("quote", new Program(TestCluster.FUNCTION, steps, 1_000, 0));
-      context.startWorker();
-      List<Long> revisions =
-          IntStream.range(1, 10)
-              .mapToObj(value -> context.putEvidence("rate/0", value).getRevision())
-              .toList();
-      context.runFor(1_000);
+      List<Long> revisions = writeWithFailedDependent(context, 9);
 
       var waits =
           revisions.stream()
@@ -142,6 +149,24 @@ class ConcurrentWaitsTest {
       assertThat(waits.subList(3, 9).stream().map(context::waitFor))
           .allMatch(progress -> progress.getIsDone() && progress.getFailedCount() == 1);
     }
+  }
+
+  /** Returns the revisions of writes whose one dependent is FAILED, with a heap of 64 MiB. */
+  private static List<Long> writeWithFailedDependent(TestCluster context, int writeCount) {
+    HeapBudgetTest.setHeapBytes(context, 64 << 20);
+    context.putEvidence("fee", 1);
+    List<Program.Step> steps =
+        List.of(
+            new Program.Read(Key.ofEvidence("rate/0")),
+            new Program.FailIf(Key.ofEvidence("fee"), 1));
+    context.defineFact("quote", new Program(TestCluster.FUNCTION, steps, 1_000, 0));
+    context.startWorker();
+    List<Long> revisions =
+        IntStream.rangeClosed(1, writeCount)
+            .mapToObj(value -> context.putEvidence("rate/0", value).getRevision())
+            .toList();
+    context.runFor(1_000);
+    return revisions;
   }
 
   /** Returns the revisions of writes whose one dependent stays STALE, with a heap of 64 MiB. */
