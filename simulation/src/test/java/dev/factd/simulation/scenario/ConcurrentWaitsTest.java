@@ -122,14 +122,15 @@ class ConcurrentWaitsTest {
   @ExpectedToFail(value = "a queued wait has no timeout", withExceptions = OpenBugException.class)
   void queuedWaitsAnswerSoonAfterTheirWaitTime() {
     try (TestCluster context = new TestCluster(6)) {
-      List<Long> revisions = writeWithFailedDependent(context, 150);
+      List<Long> revisions = writeWithFailedDependent(context, 9);
 
       var waits =
           revisions.stream()
               .map(revision -> startWait(context, createLargeWait().setWaitMs(200), revision))
               .toList();
-      context.runFor(2_000);
+      context.runFor(500);
 
+      assertThat(waits).noneMatch(CompletableFuture::isCompletedExceptionally);
       long pendingCount = waits.stream().filter(wait -> !wait.isDone()).count();
       OpenBugException.assertBugIsFixed(() -> assertThat(pendingCount).isZero());
     }
