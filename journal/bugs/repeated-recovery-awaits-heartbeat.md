@@ -1,6 +1,6 @@
 # A repeated `--force-members` waited for a heartbeat that nobody sent
 
-**Found by** the simulation, in seed 70001662.
+**Found by** the simulation, in seed 70001662. It repeated on real processes, where release 0.6.0 does not have it.
 
 **Symptom.** The second `--force-members 2,3` never finished. Node 2 waited for the log position of node 3, and node 3 for node 2 "to run with that flag". Listing only node 2 recovered the cluster.
 
