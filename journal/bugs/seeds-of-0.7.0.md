@@ -4,7 +4,7 @@ The seeds from 70,000,000 ran on cdb9e385a. A developer (a model) traced each fa
 
 | Seed | Failure | Cause |
 | --- | --- | --- |
-| 70001662, 70008582, 70018939, 70023607 | Stall in a recovery | A product bug: [a repeated recovery waits for a heartbeat](repeated-recovery-awaits-heartbeat.md) |
+| 70001662, 70008582, 70018939, 70023607, 70031449 | Stall in a recovery | A product bug: [a repeated recovery waits for a heartbeat](repeated-recovery-awaits-heartbeat.md) |
 | 70002677 | Stall during `KILL_NODE` | The simulation caused a known outage |
 | 70008650 | Stall during `BREAK_WORKERS` | The simulation reordered the messages of one connection |
 
