@@ -58,7 +58,7 @@ They had their finders' scripts, the test suite, and the last row below. The loa
 
 | Check | Build | Result |
 | --- | --- | --- |
-| `factd verify`, from seed 7070000; 30 were planned | `00e252f32` | 19 of 19 passed: 15,991,356 operations, 517 faults |
+| `factd verify`, from seed 7070000; 30 were planned | `00e252f32` | 19 of 20 passed: 15,991,356 operations, 517 faults. Seed 7070019 stalled in a [documented outage](../docs/known-issues.md#outages): it emptied node 1, and 0.3 s later filled the disk of node 2, which restarted. Its history is not counted. |
 | New seeds of the simulation; 100,000 were planned | `cdb9e385a` | 25,000 in finished ranges, with no violation. [Seven stalled](bugs/seeds-of-0.7.0.md), one of them in an unfinished range. |
 | The reproductions of this release's bugs, outside the repository | `00e252f32` | 91 of 92 passed. The other fails in its set-up, because the sink now recreates a deleted topic first; a copy that pauses the sink passed. That of the rollout's CPU time passed narrowly, and had failed on an earlier build. |
 | Those of earlier releases' bugs | `00e252f32`; `1ff4053e9` | 108 of 127 passed on the first, and the other 19 on the second. None failed. |
